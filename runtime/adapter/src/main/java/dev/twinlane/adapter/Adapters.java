@@ -1,6 +1,5 @@
 package dev.twinlane.adapter;
 
-import java.util.function.Function;
 import java.net.MalformedURLException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -9,6 +8,7 @@ import java.nio.file.Path;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /** Finds adapters. */
 public final class Adapters {
@@ -51,7 +51,8 @@ public final class Adapters {
     if (jar.isEmpty()) {
       return own;
     } else if (!Files.isRegularFile(Path.of(jar))) {
-      throw new IllegalArgumentException("the " + what + "'s jar " + jar + " is no file on this host");
+      throw new IllegalArgumentException(
+          "the " + what + "'s jar " + jar + " is no file on this host");
     }
     return new URLClassLoader(new URL[] {Path.of(jar).toUri().toURL()}, own);
   }

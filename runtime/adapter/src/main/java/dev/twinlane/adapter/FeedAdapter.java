@@ -1,7 +1,8 @@
 package dev.twinlane.adapter;
 
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
+
 /**
  * Makes the decoders of a kind of feed that {@code cluster.toml} names. It is found by {@link
  * java.util.ServiceLoader}, so its jar lists it in {@code
@@ -16,7 +17,8 @@ public interface FeedAdapter {
    * connect to anything.
    *
    * @param options the feed's {@code options}
-   * @param tickers the feed's symbols, under their venues' names. A symbol is its place in this list
+   * @param tickers the feed's symbols, under their venues' names. A symbol is its place in this
+   *     list
    * @throws IllegalArgumentException if the options are wrong, with a message for the operator
    */
   FeedDecoder decoder(Map<String, String> options, List<String> tickers);

@@ -1,6 +1,7 @@
 package dev.twinlane.adapter;
 
 import java.nio.ByteBuffer;
+
 /**
  * Turns what one connection to a source of market data brings into ticks. All its methods run on
  * the feed's own thread, and must not block. If one throws, the connection ends, strategies hear of
@@ -12,8 +13,8 @@ public interface FeedDecoder {
 
   /**
    * Reads one or more whole messages from the buffer's position on, and moves the position past
-   * them. It is called again for as long as it does so. An incomplete message is to be left
-   * unread: over TCP it comes again with the rest, and in a datagram it is dropped.
+   * them. It is called again for as long as it does so. An incomplete message is to be left unread:
+   * over TCP it comes again with the rest, and in a datagram it is dropped.
    *
    * @param bytes valid only during the call, and big-endian unless the decoder sets another order
    */

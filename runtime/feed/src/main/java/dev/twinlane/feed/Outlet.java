@@ -34,7 +34,10 @@ final class Outlet {
   /** Handlers share a numbering only if they give the same {@code fingerprint}. */
   static Outlet of(NamedFeed feed, int fingerprint) {
     long id = (long) feed.name().hashCode() << Integer.SIZE ^ feed.symbols().bounds().hashCode();
-    return new Outlet(feed.symbols().stream().toArray(), positive(31 * id + fingerprint), Restating.FROM_THE_SECOND_DAY);
+    return new Outlet(
+        feed.symbols().stream().toArray(),
+        positive(31 * id + fingerprint),
+        Restating.FROM_THE_SECOND_DAY);
   }
 
   /** Makes that of a handler which shares its numbering with no other. */
@@ -47,7 +50,8 @@ final class Outlet {
   }
 
   boolean restatesAtTheOpenOf(int day) {
-    return restating == Restating.EACH_DAY || (restating == Restating.FROM_THE_SECOND_DAY && day > 1);
+    return restating == Restating.EACH_DAY
+        || (restating == Restating.FROM_THE_SECOND_DAY && day > 1);
   }
 
   /** Keeps clear of the values that {@link FeedPlaces.Place} has a use for. */

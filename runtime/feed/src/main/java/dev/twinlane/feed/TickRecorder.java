@@ -1,15 +1,16 @@
 package dev.twinlane.feed;
 
-import dev.twinlane.wire.Topology;
-import dev.twinlane.wire.Ticks;
 import dev.twinlane.api.TickKind;
-import dev.twinlane.wire.StreamMessage;
-import dev.twinlane.io.Site;
-import org.jspecify.annotations.Nullable;
-import dev.twinlane.io.Names;
-import java.util.List;
-import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.io.Environment;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.FeedSilence;
+import dev.twinlane.wire.StreamMessage;
+import dev.twinlane.wire.Ticks;
+import dev.twinlane.wire.Topology;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Numbers the ticks of a source whose two sites share no numbering, and serves them to the lanes of
  * both sites. The numbering is this recorder's own, so a lane that comes from the other site's
@@ -103,7 +104,8 @@ public final class TickRecorder implements TickPort {
 
   /** Reads the clocks. Call it before each batch of ticks. */
   public void beginBatch() {
-    long venueNs = days.timeNs() + Math.min(FeedSilence.AFTER_NS, days.unheardNs(environment.nowNs()));
+    long venueNs =
+        days.timeNs() + Math.min(FeedSilence.AFTER_NS, days.unheardNs(environment.nowNs()));
     presentNs = Math.max(venueNs, Math.min(environment.wallClockNs(), venueNs + MOST_AHEAD_NS));
   }
 
@@ -191,7 +193,8 @@ public final class TickRecorder implements TickPort {
     }
     if (toldNs != 0) {
       long aheadNs = toldNs - presentNs;
-      boolean wrong = aheadNs > TickNumberer.MOST_AHEAD_NS || aheadNs < -TickNumberer.MOST_BEHIND_NS;
+      boolean wrong =
+          aheadNs > TickNumberer.MOST_AHEAD_NS || aheadNs < -TickNumberer.MOST_BEHIND_NS;
       timeErrorNs = wrong ? aheadNs : 0;
       clock.onLiveMessage(toldNs);
       clock.onUpToDate();
@@ -208,6 +211,19 @@ public final class TickRecorder implements TickPort {
   /** {@code messages} is how many the source has sent. */
   public FeedControl.Status status(String feed, long messages, List<FeedControl.Line> lines) {
     return new FeedControl.Status(
-        "", days.isOpen(), server.isServing(), messages + 1, 0, false, true, 0, losses, 0, 0, timeErrorNs, lines, feed);
+        "",
+        days.isOpen(),
+        server.isServing(),
+        messages + 1,
+        0,
+        false,
+        true,
+        0,
+        losses,
+        0,
+        0,
+        timeErrorNs,
+        lines,
+        feed);
   }
 }

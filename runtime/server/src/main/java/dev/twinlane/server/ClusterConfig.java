@@ -1,8 +1,8 @@
 package dev.twinlane.server;
 
-import dev.twinlane.feed.own.OwnFeedSettings;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.twinlane.feed.FeedSettings;
+import dev.twinlane.feed.own.OwnFeedSettings;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.TradingCalendar;
 import dev.twinlane.host.Address;

@@ -1,7 +1,7 @@
 package dev.twinlane.server;
 
-import dev.twinlane.feed.own.OwnFeedSettings;
 import dev.twinlane.feed.FeedSettings;
+import dev.twinlane.feed.own.OwnFeedSettings;
 import dev.twinlane.wire.NamedFeed;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package dev.twinlane.server;
 
-import dev.twinlane.feed.own.OwnFeedSettings;
-import dev.twinlane.feed.own.OwnFeedHandler;
 import dev.twinlane.feed.FeedSettings;
 import dev.twinlane.feed.FeedWarmup;
+import dev.twinlane.feed.own.OwnFeedHandler;
+import dev.twinlane.feed.own.OwnFeedSettings;
 import dev.twinlane.gateway.Passwords;
 import dev.twinlane.gateway.warmup.Warmup;
 import dev.twinlane.host.Address;

@@ -114,7 +114,8 @@ final class FeedsCluster {
       feeds.add(new TrueFeed("feed" + number, seed + number, symbols));
       named.add(
           new NamedFeed(
-              "feed" + number, kinds.get(number - 1).kind(),
+              "feed" + number,
+              kinds.get(number - 1).kind(),
               logNodeOfFeed.apply(shape, number),
               SymbolRanges.of(IntStream.of(symbols))));
     }
@@ -188,9 +189,10 @@ final class FeedsCluster {
   private void startFeed(Kind kind, TrueFeed feed, int number) {
     kind.startSource(world, feed, number);
     for (Site site : Site.values()) {
-      handlers.add(world.start(
-          topology.feedEndpoint(site, number),
-          env -> kind.handler(env, topology, site, feed, number)));
+      handlers.add(
+          world.start(
+              topology.feedEndpoint(site, number),
+              env -> kind.handler(env, topology, site, feed, number)));
     }
   }
 

@@ -1,17 +1,19 @@
 package dev.twinlane.sim;
 
-import dev.twinlane.feed.own.OwnFeedHandler;
-import org.junit.jupiter.api.Test;
-import java.util.stream.Stream;
-import dev.twinlane.io.Site;
-import dev.twinlane.io.Names;
-import java.util.List;
-import dev.twinlane.fakes.FakeNode;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import static org.assertj.core.api.Assertions.fail;
-import static org.assertj.core.api.Assertions.assertThat;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+
+import dev.twinlane.fakes.FakeNode;
+import dev.twinlane.feed.own.OwnFeedHandler;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
 /** What strategies hear of a feed that a firm's own adapter decodes. */
 class OwnFeedTest {
   private static FeedsCluster trading(TextVendor.Way way) {
@@ -75,7 +77,9 @@ class OwnFeedTest {
 
   private static Site servingSite(FeedsCluster cluster) {
     return Stream.of(Site.values())
-        .filter(site -> ((OwnFeedHandler) cluster.handlers.get(site.ordinal()).agent()).status().serving())
+        .filter(
+            site ->
+                ((OwnFeedHandler) cluster.handlers.get(site.ordinal()).agent()).status().serving())
         .reduce((one, both) -> fail("both sites serve"))
         .orElseThrow();
   }

@@ -1,6 +1,5 @@
 package dev.twinlane.sim;
 
-import java.util.ArrayList;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static dev.twinlane.fakes.World.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import dev.twinlane.api.TickKind;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -143,7 +143,8 @@ class SeveralFeedsTest {
     SplittableRandom random = new SplittableRandom(seed);
     List<FeedsCluster.Kind> all = new ArrayList<>(List.of(TextVendor.Way.values()));
     all.addAll(List.of(FeedsCluster.ITCH, FeedsCluster.ITCH));
-    List<FeedsCluster.Kind> kinds = random.ints(1 + random.nextInt(4), 0, all.size()).mapToObj(all::get).toList();
+    List<FeedsCluster.Kind> kinds =
+        random.ints(1 + random.nextInt(4), 0, all.size()).mapToObj(all::get).toList();
     new FeedFaults(new FeedsCluster(seed, 1 + random.nextInt(2), kinds), random).play();
   }
 }

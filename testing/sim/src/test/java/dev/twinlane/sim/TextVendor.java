@@ -1,29 +1,31 @@
 package dev.twinlane.sim;
 
-import dev.twinlane.fakes.World;
-import org.agrona.concurrent.UnsafeBuffer;
-import dev.twinlane.wire.Topology;
-import dev.twinlane.api.TickKind;
-import dev.twinlane.io.Site;
-import dev.twinlane.feed.own.OwnFeedSettings;
-import dev.twinlane.feed.own.OwnFeedHandler;
-import dev.twinlane.io.Names;
-import dev.twinlane.wire.NamedFeed;
-import java.util.Map;
-import java.util.List;
-import java.util.LinkedHashMap;
-import dev.twinlane.wire.Instrument;
-import java.io.IOException;
-import dev.twinlane.fakes.FakeStreams;
-import dev.twinlane.io.Environment;
-import org.agrona.DirectBuffer;
-import dev.twinlane.io.Datagrams;
-import dev.twinlane.io.ByteStream;
-import dev.twinlane.io.Agent;
-import dev.twinlane.adapter.example.ExampleFeed;
-import java.math.BigDecimal;
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.twinlane.adapter.example.ExampleFeed;
+import dev.twinlane.api.TickKind;
+import dev.twinlane.fakes.FakeStreams;
+import dev.twinlane.fakes.World;
+import dev.twinlane.feed.own.OwnFeedHandler;
+import dev.twinlane.feed.own.OwnFeedSettings;
+import dev.twinlane.io.Agent;
+import dev.twinlane.io.ByteStream;
+import dev.twinlane.io.Datagrams;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.NamedFeed;
+import dev.twinlane.wire.Topology;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+
 /**
  * Publishes a {@link TrueFeed} in the form that {@link ExampleFeed} reads. Over TCP each connection
  * has its own numbers, so the two sites share none.
@@ -54,7 +56,8 @@ final class TextVendor implements Agent, ByteStream.Handler {
       var access =
           this == TWO_LINES
               ? new OwnFeedSettings.Access(List.of(), lines(number), "eth0")
-              : new OwnFeedSettings.Access(List.of(new OwnFeedSettings.Server(host(number), PORT)), List.of(), "");
+              : new OwnFeedSettings.Access(
+                  List.of(new OwnFeedSettings.Server(host(number), PORT)), List.of(), "");
       var settings =
           new OwnFeedSettings(
               "example-feed",
@@ -86,12 +89,15 @@ final class TextVendor implements Agent, ByteStream.Handler {
   private long turnAtNs;
   private long heartbeatAtNs;
 
-  private TextVendor(Environment environment, TrueFeed feed, int number, Way way) throws IOException {
+  private TextVendor(Environment environment, TrueFeed feed, int number, Way way)
+      throws IOException {
     this.environment = environment;
     this.feed = feed;
     this.way = way;
     lines = lines(number);
-    socket = environment.openDatagrams(new Datagrams.Place("192.0.2.9", number), "", (buffer, offset, length) -> {});
+    socket =
+        environment.openDatagrams(
+            new Datagrams.Place("192.0.2.9", number), "", (buffer, offset, length) -> {});
     FakeStreams.listen(environment, PORT, this);
   }
 
@@ -100,7 +106,8 @@ final class TextVendor implements Agent, ByteStream.Handler {
   }
 
   private static List<Datagrams.Place> lines(int number) {
-    return List.of(new Datagrams.Place("233.252.0.1", number), new Datagrams.Place("233.252.0.2", number));
+    return List.of(
+        new Datagrams.Place("233.252.0.1", number), new Datagrams.Place("233.252.0.2", number));
   }
 
   @Override
@@ -115,7 +122,9 @@ final class TextVendor implements Agent, ByteStream.Handler {
       all.forEach(session -> write(session, event));
     } else if (nowNs >= heartbeatAtNs) {
       heartbeatAtNs = nowNs + HEARTBEAT_NS;
-      all.forEach(session -> session.unsent.append(session.number + " H " + environment.wallClockNs() + "\n"));
+      all.forEach(
+          session ->
+              session.unsent.append(session.number + " H " + environment.wallClockNs() + "\n"));
     }
     UnsafeBuffer datagram = take(broadcast);
     if (feed.heard && datagram.capacity() > 0) {

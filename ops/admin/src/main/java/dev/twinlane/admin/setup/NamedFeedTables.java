@@ -144,7 +144,8 @@ final class NamedFeedTables {
     }
     boolean itch = table.text("kind").equals(FeedTable.KIND);
     table.allow((COMMON_KEYS + "," + (itch ? FeedTable.KEYS : OwnFeedTable.KEYS)).split(","));
-    feeds.add(new NamedFeed(name, itch ? NamedFeed.Kind.ITCH : NamedFeed.Kind.OWN, logNode, symbols));
+    feeds.add(
+        new NamedFeed(name, itch ? NamedFeed.Kind.ITCH : NamedFeed.Kind.OWN, logNode, symbols));
     origins.add(
         itch
             ? new FeedOrigin(FeedTable.itch(tables, name, tickers, table))

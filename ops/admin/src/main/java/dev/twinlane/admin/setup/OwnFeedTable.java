@@ -1,14 +1,15 @@
 package dev.twinlane.admin.setup;
 
+import dev.twinlane.admin.toml.Section;
+import dev.twinlane.feed.own.OwnFeedSettings;
+import dev.twinlane.io.Datagrams;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Instrument;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import dev.twinlane.io.Site;
-import dev.twinlane.feed.own.OwnFeedSettings;
-import java.util.Map;
-import java.util.List;
-import dev.twinlane.wire.Instrument;
-import dev.twinlane.io.Datagrams;
-import dev.twinlane.admin.toml.Section;
+
 /** Reads the table of a feed that a firm's own adapter decodes. */
 final class OwnFeedTable {
   static final String KEYS = "jar,options,heartbeat,one_connection,tls,trust,north,south";
@@ -53,7 +54,9 @@ final class OwnFeedTable {
   private static OwnFeedSettings.Access access(Section feed, Site site) {
     Section table = feed.table(site.label()).allow("servers", "lines", "interface");
     table.require(
-        !table.has("servers") || !table.has("lines"), "lines", "a feed has servers or lines, not both");
+        !table.has("servers") || !table.has("lines"),
+        "lines",
+        "a feed has servers or lines, not both");
     List<Datagrams.Place> lines = FeedTable.places(table, "lines");
     return new OwnFeedSettings.Access(
         LoginLists.places(table, "servers").stream()

@@ -1,13 +1,15 @@
 package dev.twinlane.adapter.example;
 
-import java.util.Set;
-import java.util.Map;
-import java.util.List;
-import dev.twinlane.adapter.FeedOutput;
-import dev.twinlane.adapter.FeedDecoder;
-import dev.twinlane.adapter.FeedAdapter;
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.twinlane.adapter.FeedAdapter;
+import dev.twinlane.adapter.FeedDecoder;
+import dev.twinlane.adapter.FeedOutput;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
 /**
  * A made-up vendor's feed, in numbered lines of text. It is built in as {@code example-feed}.
  *
@@ -32,7 +34,8 @@ public final class ExampleFeed implements FeedAdapter {
       throw new IllegalArgumentException("example-feed has only the option user");
     }
     String user = options.get("user");
-    return new Lines(user == null ? "" : "SUBSCRIBE " + user + " " + String.join(" ", tickers) + "\n");
+    return new Lines(
+        user == null ? "" : "SUBSCRIBE " + user + " " + String.join(" ", tickers) + "\n");
   }
 
   private record Lines(String subscription) implements FeedDecoder {

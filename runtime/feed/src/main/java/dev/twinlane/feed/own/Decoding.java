@@ -1,16 +1,17 @@
 package dev.twinlane.feed.own;
 
-import java.util.TreeMap;
-import dev.twinlane.wire.Ticks;
-import dev.twinlane.feed.TickPort;
-import dev.twinlane.api.TickKind;
-import java.util.Map;
-import dev.twinlane.adapter.FeedOutput;
 import dev.twinlane.adapter.FeedDecoder;
-import org.agrona.DirectBuffer;
+import dev.twinlane.adapter.FeedOutput;
+import dev.twinlane.api.TickKind;
+import dev.twinlane.feed.TickPort;
+import dev.twinlane.wire.Ticks;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+
 /**
  * Runs one connection's {@link FeedDecoder}. It gathers the pieces of a stream, puts numbered
  * datagrams in order, and tells the port of losses. Whatever the decoder throws, it throws.
@@ -72,7 +73,8 @@ final class Decoding implements FeedOutput {
     for (int taken = 0; taken < length; ) {
       int piece = Math.min(length - taken, bytes.remaining());
       if (piece == 0) {
-        throw new IllegalStateException("it has read no message in " + MOST_MESSAGE_BYTES + " bytes");
+        throw new IllegalStateException(
+            "it has read no message in " + MOST_MESSAGE_BYTES + " bytes");
       }
       buffer.getBytes(offset + taken, bytes, piece);
       taken += piece;
@@ -97,7 +99,8 @@ final class Decoding implements FeedOutput {
     Early rival = earlyNumber == NONE ? null : early.get(earlyNumber);
     // A heartbeat bears the number of the message after it, and is the shorter of the two.
     if (earlyNumber != NONE && (rival == null || rival.datagram.length < length)) {
-      Early held = new Early(Arrays.copyOf(bytes.array(), length), rival == null ? sinceNs : rival.sinceNs);
+      Early held =
+          new Early(Arrays.copyOf(bytes.array(), length), rival == null ? sinceNs : rival.sinceNs);
       early.put(earlyNumber, held);
     }
   }
@@ -158,7 +161,8 @@ final class Decoding implements FeedOutput {
     } else if (number < expected) {
       repeatingSinceNs = repeatingSinceNs == NONE ? nowNs : repeatingSinceNs;
       if (nowNs - repeatingSinceNs > REPEATS_NS) {
-        throw new IllegalStateException("the source's numbers have gone back from " + expected + " to " + number);
+        throw new IllegalStateException(
+            "the source's numbers have gone back from " + expected + " to " + number);
       }
       return false;
     } else if (number > expected && inDatagram) {

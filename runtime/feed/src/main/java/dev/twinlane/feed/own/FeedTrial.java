@@ -1,18 +1,19 @@
 package dev.twinlane.feed.own;
 
-import org.agrona.concurrent.UnsafeBuffer;
-import dev.twinlane.feed.TickPort;
-import dev.twinlane.api.TickKind;
-import java.util.stream.Stream;
-import java.util.Map;
-import java.util.List;
-import dev.twinlane.wire.Instrument;
 import dev.twinlane.adapter.FeedAdapter;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Locale;
-import java.time.Instant;
+import dev.twinlane.api.TickKind;
+import dev.twinlane.feed.TickPort;
+import dev.twinlane.wire.Instrument;
 import java.io.ByteArrayOutputStream;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.agrona.concurrent.UnsafeBuffer;
+
 /**
  * Runs a {@link FeedAdapter}'s decoder in a unit test, as a feed handler would, with no cluster and
  * no socket. Whatever the decoder throws reaches the test.
@@ -31,7 +32,8 @@ public final class FeedTrial {
   public FeedTrial(FeedAdapter adapter, Map<String, String> options, String... symbols) {
     tickers = new Tickers(Stream.of(symbols).map(Instrument::named).toList());
     decoding =
-        new Decoding(adapter.decoder(options, List.of(symbols)), tickers, new Port(), sent::writeBytes);
+        new Decoding(
+            adapter.decoder(options, List.of(symbols)), tickers, new Port(), sent::writeBytes);
     decoding.start(nowNs);
   }
 

@@ -1,19 +1,20 @@
 package dev.twinlane.feed.own;
 
-import org.agrona.concurrent.UnsafeBuffer;
-import dev.twinlane.feed.TickRecorder;
-import java.util.function.Supplier;
-import dev.twinlane.io.Site;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.io.IOException;
 import dev.twinlane.adapter.FeedDecoder;
 import dev.twinlane.feed.FeedControl;
-import dev.twinlane.io.Environment;
-import org.agrona.DirectBuffer;
-import dev.twinlane.io.Datagrams;
+import dev.twinlane.feed.TickRecorder;
 import dev.twinlane.io.ByteStream;
+import dev.twinlane.io.Datagrams;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Site;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One site's connection to a source, made anew whenever it fails. It dials first and starts its
  * decoder second, so a site can show that it reaches the source without logging on.
@@ -59,7 +60,11 @@ final class Hookup implements ByteStream.Handler {
   private String problem = "";
 
   Hookup(
-      Environment environment, String feed, OwnFeedSettings settings, Site site, TickRecorder recorder) {
+      Environment environment,
+      String feed,
+      OwnFeedSettings settings,
+      Site site,
+      TickRecorder recorder) {
     this.environment = environment;
     this.feed = feed;
     this.settings = settings;
@@ -188,7 +193,8 @@ final class Hookup implements ByteStream.Handler {
     }
   }
 
-  private void read(Decoding running, boolean datagram, DirectBuffer buffer, int offset, int length) {
+  private void read(
+      Decoding running, boolean datagram, DirectBuffer buffer, int offset, int length) {
     try {
       recorder.beginBatch();
       if (datagram) {

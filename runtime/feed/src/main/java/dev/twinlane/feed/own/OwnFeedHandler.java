@@ -1,15 +1,16 @@
 package dev.twinlane.feed.own;
 
-import dev.twinlane.wire.Topology;
-import dev.twinlane.feed.TickRecorder;
-import dev.twinlane.io.Site;
-import dev.twinlane.io.Names;
 import dev.twinlane.feed.FeedControl;
-import dev.twinlane.io.Environment;
+import dev.twinlane.feed.TickRecorder;
 import dev.twinlane.io.Agent;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Topology;
+
 /**
- * One site's handler of a feed that a firm's own adapter decodes. Both sites read the source, unless
- * that allows only one connection. They take {@link Turns} to serve the lanes of both sites.
+ * One site's handler of a feed that a firm's own adapter decodes. Both sites read the source,
+ * unless that allows only one connection. They take {@link Turns} to serve the lanes of both sites.
  */
 public final class OwnFeedHandler implements Agent {
   private static final long JITTER_NS = 50_000_000;

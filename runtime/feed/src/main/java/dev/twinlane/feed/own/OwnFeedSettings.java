@@ -1,15 +1,16 @@
 package dev.twinlane.feed.own;
 
-import java.util.function.Supplier;
-import dev.twinlane.io.Site;
-import java.util.Map;
-import java.util.List;
-import dev.twinlane.wire.Instrument;
-import dev.twinlane.adapter.FeedDecoder;
-import dev.twinlane.adapter.FeedAdapter;
-import dev.twinlane.io.Datagrams;
-import dev.twinlane.io.BadInputException;
 import dev.twinlane.adapter.Adapters;
+import dev.twinlane.adapter.FeedAdapter;
+import dev.twinlane.adapter.FeedDecoder;
+import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Datagrams;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.Instrument;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
 /**
  * A feed that a firm's own {@link FeedAdapter} decodes.
  *
@@ -37,7 +38,8 @@ public record OwnFeedSettings(
    * @param lines where datagrams arrive
    * @param networkInterface on which groups are joined, or empty if no line is one
    */
-  public record Access(List<Server> servers, List<Datagrams.Place> lines, String networkInterface) {}
+  public record Access(
+      List<Server> servers, List<Datagrams.Place> lines, String networkInterface) {}
 
   public record Server(String host, int port) {}
 
@@ -54,7 +56,9 @@ public record OwnFeedSettings(
       return () -> adapter.decoder(options, names);
     } catch (RuntimeException | LinkageError e) {
       throw new BadInputException(
-          e instanceof IllegalArgumentException ? String.valueOf(e.getMessage()) : kind + " failed: " + e);
+          e instanceof IllegalArgumentException
+              ? String.valueOf(e.getMessage())
+              : kind + " failed: " + e);
     }
   }
 }

@@ -1,13 +1,14 @@
 package dev.twinlane.feed.own;
 
-import dev.twinlane.wire.Ticks;
-import dev.twinlane.wire.Pricing;
-import java.util.List;
-import dev.twinlane.wire.Instrument;
 import dev.twinlane.adapter.FeedOutput;
+import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.Pricing;
+import dev.twinlane.wire.Ticks;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.agrona.BitUtil;
 import org.agrona.collections.Hashing;
-import java.util.stream.LongStream;
+
 /** A feed's instruments: finds them by ticker, and reads their prices. Neither allocates. */
 final class Tickers {
   private static final int MOST_DIGITS = 18;

@@ -1,17 +1,18 @@
 package dev.twinlane.feed.own;
 
-import dev.twinlane.wire.Topology;
-import dev.twinlane.io.Site;
-import org.jspecify.annotations.Nullable;
-import dev.twinlane.io.Names;
-import dev.twinlane.io.MalformedException;
-import dev.twinlane.io.LinkHandler;
-import dev.twinlane.io.Link;
-import dev.twinlane.wire.FeedSilence;
-import dev.twinlane.io.Environment;
-import org.agrona.DirectBuffer;
-import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Codec;
+import dev.twinlane.io.Dialer;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Link;
+import dev.twinlane.io.LinkHandler;
+import dev.twinlane.io.MalformedException;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.FeedSilence;
+import dev.twinlane.wire.Topology;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Agrees with the other site's handler which of the two serves the lanes. No answer of a strategy
  * rests on that, since each has its own numbering. But each change costs a gap, so the holder keeps

@@ -172,7 +172,12 @@ public record Scenario(
               .books
               .symbolsOf(feed - 1, symbols().size())
               .map(symbol -> VenueConfig.Share.numberOf(symbol, venues));
-      feeds.add(new NamedFeed("itch" + feed, NamedFeed.Kind.ITCH, shape.logNodeFor(feed), SymbolRanges.of(symbols)));
+      feeds.add(
+          new NamedFeed(
+              "itch" + feed,
+              NamedFeed.Kind.ITCH,
+              shape.logNodeFor(feed),
+              SymbolRanges.of(symbols)));
     }
     return shape.withFeeds(feeds);
   }
