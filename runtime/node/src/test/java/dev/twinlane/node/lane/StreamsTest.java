@@ -69,6 +69,29 @@ class StreamsTest {
   }
 
   @Example
+  void standbyGetsAFrameForEachClockEntryAndItsGrantAtOnce() {
+    Lane lane = new Lane(1, 1 << 20);
+    lane.workers.subList(2, WORKERS).forEach(lane.streams::onClose);
+    Lane.Worker standby = lane.workers.get(1);
+    lane.commitTicks();
+    lane.pump(2);
+    standby.frames = 0;
+    for (int round = 1; round <= 100; round++) {
+      lane.commitTicks();
+      if (round % 5 == 0) {
+        lane.log.commit(new Entry.Clock(round, lane.sequence, 0));
+      }
+      lane.pump(1);
+    }
+    assertThat(standby.frames).isEqualTo(20);
+    assertThat(standby.received).isEqualTo(standby.expected);
+
+    lane.log.commit(new Entry.Grant(1, Site.NORTH, 1));
+    lane.streams.pump(lane.log.state, lane.nowNs + 100_000);
+    assertThat(standby.frames).isEqualTo(21);
+  }
+
+  @Example
   void aLogNodeThatIsBehindAReplicaStillSendsTheSymbolsThatItHasGained() {
     Lane lane = new Lane(1, 1 << 20);
     long from = lane.log.commit(SoloLog.deploy(WORKERS, new int[] {1})) + 1;

@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane.stream;
 
+import dev.twinlane.wire.Entry;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.Batch;
@@ -28,11 +29,15 @@ final class Subscription {
   static final int SLICE_BYTES = 128 << 10;
 
   private static final long JUDGE_EVERY_NS = 5_000_000;
+  private static final int GRANT_TAG = Entry.CODEC.tagOf(Entry.Grant.class);
 
   final Link link;
 
   /** When it is next served, if it is a standby. */
   long turnNs;
+
+  /** The same, for as long as it {@link #isGathering}. */
+  long latestTurnNs;
 
   private final Streaming.Subscribe request;
   private final LogReader.Source log;
@@ -50,6 +55,9 @@ final class Subscription {
   private long judgeAtNs;
   private boolean emits;
   private boolean ended;
+
+  /** Whether the unsent records include one for all replicas, such as a clock entry. */
+  private boolean holdsOneForAll;
 
   Subscription(Link link, Streaming.Subscribe request, LogReader.Source log) {
     this.link = link;
@@ -75,6 +83,11 @@ final class Subscription {
   /** Returns whether there may be something to send, and credit for it. */
   boolean isBehind(LaneState state) {
     return hasUnsent() || (!inPack && hasRoom() && readThrough < state.position);
+  }
+
+  /** Returns whether it is level with the log, and has nothing that a standby needs soon. */
+  boolean isGathering() {
+    return inPack && !holdsOneForAll && length < SLICE_BYTES;
   }
 
   /** Returns whether it reads for itself, though it is level with the log and could go on. */
@@ -137,6 +150,7 @@ final class Subscription {
       link.flush();
       creditBytes -= length - Streaming.CHUNK_HEADER_BYTES;
       length = Streaming.CHUNK_HEADER_BYTES;
+      holdsOneForAll = false;
     }
     if (reader != null && reader.trimmed()) {
       Streaming.CODEC.send(link, new Streaming.Trimmed(request.number(), log.oldestPosition()));
@@ -205,6 +219,9 @@ final class Subscription {
     if (addressee == ReplicaEntries.ALL || strategies.contains(addressee)) {
       chunk.putBytes(length, buffer, record, Records.length(buffer, record));
       length += Records.length(buffer, record);
+      holdsOneForAll |= addressee == ReplicaEntries.ALL;
+      // A new holder sends nothing until it has replayed its grant.
+      judgeAtNs = Records.tag(buffer, record) == GRANT_TAG ? 0 : judgeAtNs;
     }
   }
 

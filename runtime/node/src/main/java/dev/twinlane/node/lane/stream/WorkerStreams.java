@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class WorkerStreams implements LinkHandler {
   private static final long STANDBY_GAP_NS = 1_000_000;
 
+  /** How long a standby's records may wait for a clock entry. One comes about every 5 ms. */
+  private static final long STANDBY_PATIENCE_NS = 10_000_000;
+
   /** With many workers each standby waits longer, so that all get at most 4,000 frames a second. */
   private static final long STANDBY_FRAME_NS = 250_000;
 
@@ -51,6 +54,10 @@ public final class WorkerStreams implements LinkHandler {
    * Serves the workers that emit, in turn as far as the rate allows, and then at most one standby
    * whose turn has come. No order waits for a standby, and feeding it as eagerly would hold up the
    * lane's next ticks. Returns when there is more to do.
+   *
+   * <p>A standby that is level with the log gets one frame for each clock entry, since large frames
+   * are cheaper to replay. Workers time their replicas by those entries, so the wait between two
+   * does not make a standby seem slower than it would be as the emitter.
    */
   public long pump(LaneState state, long nowNs) {
     long dueNs = Long.MAX_VALUE;
@@ -66,7 +73,7 @@ public final class WorkerStreams implements LinkHandler {
         continue;
       }
       if (!each.emits(state, site, nowNs)) {
-        standby = standby == null || each.turnNs < standby.turnNs ? each : standby;
+        standby = standby == null || turnNs(each) < turnNs(standby) ? each : standby;
       } else if (frameAtNs > nowNs) {
         dueNs = Math.min(dueNs, frameAtNs);
       } else {
@@ -75,12 +82,17 @@ public final class WorkerStreams implements LinkHandler {
         first = (i + 1) % count;
       }
     }
-    if (standby == null || nowNs < standby.turnNs) {
-      return standby == null ? dueNs : Math.min(dueNs, standby.turnNs);
+    if (standby == null || nowNs < turnNs(standby)) {
+      return standby == null ? dueNs : Math.min(dueNs, turnNs(standby));
     }
     long gapNs = Math.max(STANDBY_GAP_NS, count * STANDBY_FRAME_NS);
     standby.turnNs = serve(standby, state) ? nowNs : nowNs + gapNs;
+    standby.latestTurnNs = nowNs + Math.max(gapNs, STANDBY_PATIENCE_NS);
     return nowNs;
+  }
+
+  private static long turnNs(Subscription standby) {
+    return standby.isGathering() ? standby.latestTurnNs : standby.turnNs;
   }
 
   @Override
