@@ -54,6 +54,21 @@ class LastStartScriptsTest {
     finish(script);
   }
 
+  /** Each replica has a hash for every checkpoint of the outage, which is more than would fit. */
+  @Seeds
+  void hashesOfALongReplayLeaveRoomForTheSnapshots(long seed) {
+    Setting setting = setting(seed, 80);
+    setting.quiet = 16;
+    setting.ticksPerSecond = 30;
+    Script script = SmallDisks.onSmallDisks(setting);
+    fillArchives(script);
+    script.powerOff(3 * OUTAGE_MS, NORTH_WORKER, SOUTH_WORKER);
+    script.runMs(3 * OUTAGE_MS - 1000);
+    assertThat(irreplaceable(script)).isNotEmpty();
+
+    finish(script);
+  }
+
   @Seeds
   void laneWhoseTicksPauseForMinutesGoesOnWhenItsWorkersReturn(long seed) {
     Setting setting = setting(seed, 150);

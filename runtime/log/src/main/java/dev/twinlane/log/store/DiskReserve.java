@@ -44,10 +44,14 @@ public final class DiskReserve implements Job {
   private volatile long summaryBytes;
   private long keptBytes;
 
+  /** The room that the files have given back. It is for getting out of trouble, not for ticks. */
+  private long releasedBytes;
+
   // These belong to the job while it runs.
   private Disk.Space measured;
   private long measuringBytes;
   private boolean held;
+  private boolean released;
 
   DiskReserve(Environment environment, Limits limits, String prefix, Background background)
       throws IOException {
@@ -69,7 +73,7 @@ public final class DiskReserve implements Job {
 
   /** Returns how much more all lanes together may store before the disk is low. */
   public long roomBytes() {
-    return Math.max(0, freeBytes() - bytesOf(space.totalBytes()));
+    return Math.max(0, freeBytes() - releasedBytes - bytesOf(space.totalBytes()));
   }
 
   /** Returns whether a lane with so much log, and not some other program, is filling the disk. */
@@ -81,8 +85,9 @@ public final class DiskReserve implements Job {
     return roomBytes() == 0;
   }
 
+  /** Counts only what batches may take, which a large summary makes a small part of the reserve. */
   public boolean halfUsed() {
-    return freeBytes() < bytesOf(space.totalBytes()) / 2;
+    return freeBytes() - releasedBytes < (bytesOf(space.totalBytes()) + floorBytes(space)) / 2;
   }
 
   public boolean full() {
@@ -152,6 +157,7 @@ public final class DiskReserve implements Job {
   public void done() {
     busy = false;
     space = measured;
+    releasedBytes = released ? (long) limits.lanesPerDisk * fileBytes(space) : 0;
     measuredBytes = measuringBytes;
     if (low() && !wasLow) {
       environment.alarm(describe());
@@ -192,6 +198,7 @@ public final class DiskReserve implements Job {
       disk.delete(name);
       disk.sync();
       held = false;
+      released = true;
       measured = disk.space();
     }
   }
@@ -214,6 +221,7 @@ public final class DiskReserve implements Job {
     }
     disk.rename(draft, name);
     held = true;
+    released = false;
     measured = disk.space();
   }
 }

@@ -265,6 +265,7 @@ final class Leadership {
     signals.poll();
     siteReturn.poll(nowNs);
     moveFinisher.poll(nowNs);
+    thinner.setDiskLow(appender.diskIsLow());
     sequencer.poll(nowNs);
     long deadlineNs = Math.min(leases.poll(nowNs), granter.poll(nowNs));
     deadlineNs = Math.min(deadlineNs, limitAppender().poll(nowNs));

@@ -40,6 +40,7 @@ public final class SoloLog implements ReplicatedLog {
   public final Appender appender = new Appender(this, SETTINGS);
   int batchesRead;
   public boolean syncing;
+  public boolean reserveIsShort;
   public PeerState peerState = PeerState.SERVING;
   private int committed;
 
@@ -311,6 +312,11 @@ public final class SoloLog implements ReplicatedLog {
   @Override
   public long dataRoomBytes() {
     return 1L << 40;
+  }
+
+  @Override
+  public boolean reserveIsShort() {
+    return reserveIsShort;
   }
 
   @Override

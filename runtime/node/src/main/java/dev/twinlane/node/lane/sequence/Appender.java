@@ -48,10 +48,18 @@ public final class Appender implements LimitAppender.Output {
    * which the log gets trimmed, and so that the witness can hold all that is uncommitted.
    */
   public long roomForTicks() {
-    long roomBytes = Math.min(log.dataRoomBytes(), log.peerRoomBytes());
     return Math.min(
-        (roomBytes + DISK_BYTES_PER_TICK - 1) / DISK_BYTES_PER_TICK,
+        (diskRoomBytes() + DISK_BYTES_PER_TICK - 1) / DISK_BYTES_PER_TICK,
         log.witnessRoomBytes() / Ticks.TICK_BYTES);
+  }
+
+  /** Returns whether either site's data disk has only its reserve left. */
+  public boolean diskIsLow() {
+    return diskRoomBytes() == 0;
+  }
+
+  private long diskRoomBytes() {
+    return Math.min(log.dataRoomBytes(), log.peerRoomBytes());
   }
 
   /**

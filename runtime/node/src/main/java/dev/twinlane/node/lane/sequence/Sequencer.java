@@ -667,7 +667,10 @@ public final class Sequencer {
     private void log(DirectBuffer buffer, int offset, int length) {
       if (Codec.tag(buffer, offset) == Report.TAG) {
         report.read(buffer, offset, length);
-        if (report.sequence == next) {
+        if (report.sequence == next && appender.resting()) {
+          // This report was asked for while the disk still had room.
+          refused = true;
+        } else if (report.sequence == next) {
           if (state.find(report.order.strategy) != null) {
             tellLateness(report.timeNs);
             loggedReportNs = Math.max(loggedReportNs, report.timeNs);

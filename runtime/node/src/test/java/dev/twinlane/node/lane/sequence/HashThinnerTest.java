@@ -43,6 +43,21 @@ class HashThinnerTest {
     assertThat(log.state.strategies()).anyMatch(strategy -> strategy.agreement.agreed() == old);
   }
 
+  @Test
+  void replayOnALowDiskLogsFewHashesAndStillGetsItsSnapshotAgreed() {
+    deploy(1);
+    List<Long> backlog = IntStream.range(0, 1000).mapToObj(each -> checkpoint()).toList();
+    log.commit(new Entry.SnapshotsHeld(Site.NORTH, 1, 0, 0, backlog.get(500), 0));
+    thinner.setDiskLow(true);
+
+    assertThat(backlog.subList(600, 900).stream().mapToInt(at -> publish(Site.NORTH, at)).sum())
+        .isEqualTo(1);
+    assertThat(backlog.subList(0, 900).stream().mapToInt(at -> publish(Site.SOUTH, at)).sum())
+        .isEqualTo(2);
+    assertThat(log.strategy(0).agreement.agreed()).isEqualTo(backlog.get(600));
+    assertThat(compare()).as("at a new checkpoint").isEqualTo(1);
+  }
+
   private void deploy(int count) {
     strategies = count;
     IntStream.range(0, count).forEach(strategy -> log.commit(SoloLog.deploy(strategy)));

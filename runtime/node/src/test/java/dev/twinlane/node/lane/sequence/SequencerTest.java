@@ -504,6 +504,22 @@ public class SequencerTest {
   }
 
   @Test
+  void reportsOnTheirWayLeaveAShortReserveAloneAndAreAskedForAgain() {
+    takeTwoReports();
+    log.reserveIsShort = true;
+    reports.give(SoloLog.report(Report.Type.FILL, 0, 0, 2));
+    log.commit();
+    assertThat(log.state.cursors.next(Input.REPORTS)).isEqualTo(2);
+
+    log.reserveIsShort = false;
+    sequencer.poll(0);
+    assertThat(reports.from).isEqualTo(2);
+    reports.give(SoloLog.report(Report.Type.FILL, 0, 0, 2));
+    log.commit();
+    assertThat(log.state.cursors.next(Input.REPORTS)).isEqualTo(3);
+  }
+
+  @Test
   void malformedItemsLogNothing() {
     long before = log.commit();
     UnsafeBuffer unknownKind = ticks(0, 1, 1);
