@@ -85,6 +85,7 @@ final class FrameReader extends ByteToMessageDecoder {
   public void channelInactive(ChannelHandlerContext context) throws Exception {
     super.channelInactive(context);
     if (isNeeded()) {
+      link.readRing();
       link.lose("the other end closed the link");
     }
   }

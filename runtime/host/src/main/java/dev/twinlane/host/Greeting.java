@@ -1,5 +1,7 @@
 package dev.twinlane.host;
 
+import dev.twinlane.io.Since;
+import java.util.Optional;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Tag;
@@ -32,9 +34,18 @@ sealed interface Greeting {
 
   /**
    * The listener's answer. An empty refusal admits the dialer, and the link then has that number.
+   *
+   * @param memory only for a dialer that knows cluster version {@link #MEMORY_SINCE}
    */
   @Tag(2)
-  record Verdict(String refusal, long link) implements Greeting {}
+  record Verdict(String refusal, long link, @Since(8) Optional<SharedMemory.Offer> memory)
+      implements Greeting {
+    static final int MEMORY_SINCE = 5;
+
+    Verdict(String refusal, long link) {
+      this(refusal, link, Optional.empty());
+    }
+  }
 
   /** In the place of a {@link Hello}: this connection is to take over from an open link's. */
   @Tag(3)

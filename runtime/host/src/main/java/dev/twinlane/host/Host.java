@@ -185,10 +185,12 @@ public final class Host implements AutoCloseable {
   /** Returns when the next round is due. */
   private long round(Agent agent, long dueNs) {
     long startNs = nowNs();
-    if (dueNs <= startNs) {
+    WatchedRings rings = network.rings;
+    rings.setWatching(spinner != null && urgent);
+    if (dueNs <= startNs || rings.haveFrames()) {
       loop.runNow();
     } else if (spinner != null && urgent) {
-      while (loop.runNow() == 0 && !woken && nowNs() < dueNs) {
+      while (!rings.haveFrames() && loop.runNow() == 0 && !woken && nowNs() < dueNs) {
         spinner.idle();
       }
       spinner.stop();

@@ -1,5 +1,8 @@
 package dev.twinlane.host;
 
+import java.net.InetSocketAddress;
+import java.util.function.Predicate;
+import java.util.Optional;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
@@ -26,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * <p>One key may encrypt only so much, and the native TLS library cannot be asked for a new one. So
  * the dialer opens a second connection in time, and each end goes on there once it is greeted. The
  * agent notices nothing, as the old connection is read to its end first.
+ *
+ * <p>Two nodes of a site that are on one machine also get {@link SharedMemory} with the greeting.
+ * Frames for a thread that spins then go through that, and cost neither end a system call.
  */
 public final class TlsLink implements Link {
   /** With the network's sweep, short enough that a pause of 9 s stays within the silence limit. */
@@ -52,6 +58,9 @@ public final class TlsLink implements Link {
   private @Nullable TlsLink successor;
 
   private @Nullable TlsLink predecessor;
+
+  private @Nullable SharedMemory memory;
+  private final Predicate<DirectBuffer> ringFrames = this::onRingFrame;
 
   /** What a renewal calls this link. The listener draws it. */
   private long number;
@@ -121,6 +130,9 @@ public final class TlsLink implements Link {
       loseWithAlarm("a message has " + length + " bytes, and at most " + MAX_FRAME_BYTES + " fit");
     } else if (connection.writer.backlogBytes() + length > MAX_BACKLOG_BYTES) {
       loseWithAlarm("it fell " + (MAX_BACKLOG_BYTES >> 20) + " MiB behind");
+    } else if (memory != null && memory.out.offer(buffer, offset, length)) {
+      sentBytes.add(Integer.BYTES + length);
+      listDirty();
     } else {
       queue(buffer, offset, length);
     }
@@ -128,6 +140,9 @@ public final class TlsLink implements Link {
 
   @Override
   public void flush() {
+    if (memory != null && state == State.OPEN && memory.out.publish()) {
+      queue(EMPTY, 0, 0);
+    }
     if (dirty && state != State.CLOSED) {
       dirty = false;
       sentNs = Host.nowNs();
@@ -153,9 +168,9 @@ public final class TlsLink implements Link {
   /** Flushes at the end of a round. Returns whether the agent may be waiting for that. */
   boolean endRound() {
     boolean awaited = dirty && backlogWatched;
+    flush();
     listedDirty = false;
     backlogWatched = false;
-    flush();
     return awaited;
   }
 
@@ -177,7 +192,7 @@ public final class TlsLink implements Link {
     if (state == State.OPEN
         && hello != null
         && !renewing
-        && connection.carriedBytes >= network.bytesPerKey) {
+        && carriedBytes() >= network.bytesPerKey) {
       successor = network.dial(hello, null);
       successor.predecessor = this;
     }
@@ -201,6 +216,11 @@ public final class TlsLink implements Link {
   /** Returns whether it still sends on the connection of a reader. */
   boolean writesTo(FrameReader reader) {
     return connection.reader.equals(reader);
+  }
+
+  /** Returns how much the present connection's keys have encrypted. */
+  long carriedBytes() {
+    return connection.carriedBytes;
   }
 
   boolean isGreeting() {
@@ -243,7 +263,33 @@ public final class TlsLink implements Link {
     connection.carriedBytes += Integer.BYTES + frame.capacity();
     if (state == State.GREETING) {
       onGreeting(frame);
-    } else if (handler != null && frame.capacity() > 0) {
+    } else if (frame.capacity() > 0) {
+      if (memory != null) {
+        memory.in.read(ringFrames);
+        memory.in.onSocketFrame();
+      }
+      show(frame);
+    }
+  }
+
+  /** Takes the frames that have come through shared memory. */
+  void readRing() {
+    try {
+      if (memory != null && wantsFrames()) {
+        memory.in.read(ringFrames);
+      }
+    } catch (RuntimeException | Error e) {
+      onReadFailure(e);
+    }
+  }
+
+  private boolean onRingFrame(DirectBuffer frame) {
+    show(frame);
+    return wantsFrames();
+  }
+
+  private void show(DirectBuffer frame) {
+    if (handler != null && wantsFrames()) {
       handler.onFrame(this, frame, 0, frame.capacity());
     }
   }
@@ -294,6 +340,11 @@ public final class TlsLink implements Link {
     if (former != null) {
       former.close();
     }
+    if (memory != null) {
+      network.rings.remove(this);
+      memory.release();
+      memory = null;
+    }
   }
 
   void loseWithAlarm(String reason) {
@@ -325,6 +376,8 @@ public final class TlsLink implements Link {
       Greeting.Verdict verdict = Greeting.read(frame, Greeting.Verdict.class);
       MalformedException.check(verdict.refusal().isEmpty(), "refused: " + verdict.refusal());
       number = verdict.link();
+      int port = ((InetSocketAddress) connection.channel.localAddress()).getPort();
+      verdict.memory().flatMap(offer -> SharedMemory.accept(offer, port)).ifPresent(this::share);
     } else {
       if (Greeting.read(frame, Greeting.class) instanceof Greeting.Renewal renewal) {
         predecessor = network.renewedBy(peer, renewal);
@@ -332,9 +385,10 @@ public final class TlsLink implements Link {
         Greeting.Hello heard = Greeting.read(frame, Greeting.Hello.class);
         handler = network.admit(peer, heard);
         dialersVersion = heard.versions().newest();
+        offerMemory();
       }
       number = ThreadLocalRandom.current().nextLong();
-      greet(new Greeting.Verdict("", number));
+      greet(new Greeting.Verdict("", number, Optional.ofNullable(memory).map(own -> own.offer)));
     }
     if (predecessor != null) {
       handOverTo(predecessor);
@@ -344,6 +398,21 @@ public final class TlsLink implements Link {
     sentBytes = network.counterFor(peer);
     heardNs = Host.nowNs();
     Objects.requireNonNull(handler).onOpen(this);
+  }
+
+  private void offerMemory() {
+    if (dialersVersion >= Greeting.Verdict.MEMORY_SINCE
+        && network.sharesMemoryWith(peer)
+        && connection.channel.remoteAddress() instanceof InetSocketAddress there
+        && connection.channel.localAddress() instanceof InetSocketAddress here
+        && (there.getAddress().isLoopbackAddress() || there.getAddress().equals(here.getAddress()))) {
+      SharedMemory.create(there.getPort()).ifPresent(this::share);
+    }
+  }
+
+  private void share(SharedMemory shared) {
+    memory = shared;
+    network.rings.add(this, shared.in);
   }
 
   /** Gives this greeted connection to the link that it renews. */
@@ -382,6 +451,10 @@ public final class TlsLink implements Link {
     sentBytes.add(Integer.BYTES + length);
     connection.carriedBytes += Integer.BYTES + length;
     dirty = true;
+    listDirty();
+  }
+
+  private void listDirty() {
     if (!listedDirty) {
       listedDirty = true;
       network.onDirty(this);

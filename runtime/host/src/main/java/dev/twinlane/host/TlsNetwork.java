@@ -1,5 +1,8 @@
 package dev.twinlane.host;
 
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import java.util.Optional;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
@@ -40,6 +43,7 @@ final class TlsNetwork implements Network {
   private final Host host;
   private final HostConfig config;
   final EventLoop loop;
+  final WatchedRings rings = new WatchedRings();
   private final Sockets sockets = new Sockets();
   private final AlarmLimiter alarms;
   private final Map<String, Service> services = new HashMap<>();
@@ -121,12 +125,13 @@ final class TlsNetwork implements Network {
   }
 
   /**
-   * Sends keep-alives and tells handlers of closed links.
+   * Reads shared memory, sends keep-alives and tells handlers of closed links.
    *
    * @param readNs a time since which every socket has been read, so that a process that wakes from
    *     a pause does not take its own absence for silence
    */
   void afterReading(long readNs) {
+    rings.read();
     if (readNs >= sweepAtNs) {
       sweepAtNs = readNs + SWEEP_NS;
       for (int i = links.size() - 1; i >= 0; i--) {
@@ -198,6 +203,15 @@ final class TlsNetwork implements Network {
   /** Drops a link whose socket lives on in another. */
   void forget(TlsLink link) {
     links.remove(link);
+  }
+
+  /**
+   * Only a host with a core of its own offers memory, and only within its site. A trial with both
+   * sites on one machine must still be able to delay and cut what passes between them.
+   */
+  boolean sharesMemoryWith(String peer) {
+    Optional<Site> site = Names.siteOf(peer);
+    return config.spin() && site.isPresent() && site.equals(Names.siteOf(Names.nodeOf(config.endpoint())));
   }
 
   Identity identity() {
