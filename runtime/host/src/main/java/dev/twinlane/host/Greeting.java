@@ -1,13 +1,13 @@
 package dev.twinlane.host;
 
-import dev.twinlane.io.Since;
-import java.util.Optional;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.io.Since;
 import dev.twinlane.io.Tag;
 import dev.twinlane.io.Versions;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Optional;
 import org.agrona.DirectBuffer;
 
 /**

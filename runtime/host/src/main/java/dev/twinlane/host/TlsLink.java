@@ -1,8 +1,5 @@
 package dev.twinlane.host;
 
-import java.net.InetSocketAddress;
-import java.util.function.Predicate;
-import java.util.Optional;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
@@ -12,10 +9,13 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslClosedEngineException;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.security.cert.X509Certificate;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.agrona.DirectBuffer;
@@ -405,7 +405,8 @@ public final class TlsLink implements Link {
         && network.sharesMemoryWith(peer)
         && connection.channel.remoteAddress() instanceof InetSocketAddress there
         && connection.channel.localAddress() instanceof InetSocketAddress here
-        && (there.getAddress().isLoopbackAddress() || there.getAddress().equals(here.getAddress()))) {
+        && (there.getAddress().isLoopbackAddress()
+            || there.getAddress().equals(here.getAddress()))) {
       SharedMemory.create(there.getPort()).ifPresent(this::share);
     }
   }

@@ -1,13 +1,12 @@
 package dev.twinlane.host;
 
-import dev.twinlane.io.Names;
-import dev.twinlane.io.Site;
-import java.util.Optional;
 import dev.twinlane.io.Background;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.io.Names;
 import dev.twinlane.io.Network;
+import dev.twinlane.io.Site;
 import dev.twinlane.io.Versions;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
@@ -24,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -211,7 +211,9 @@ final class TlsNetwork implements Network {
    */
   boolean sharesMemoryWith(String peer) {
     Optional<Site> site = Names.siteOf(peer);
-    return config.spin() && site.isPresent() && site.equals(Names.siteOf(Names.nodeOf(config.endpoint())));
+    return config.spin()
+        && site.isPresent()
+        && site.equals(Names.siteOf(Names.nodeOf(config.endpoint())));
   }
 
   Identity identity() {

@@ -256,7 +256,7 @@ public final class LogRetention {
     boolean archiveIsShort = room.archiveIsShort(state.keepFrom());
     safeFrom = archiveIsShort ? affordableFrom(state) : log.oldestPosition();
     crowdedBelow = archiveIsShort && room.dataIsShort() ? safeFrom : 0;
-    secondCopies.review(state, archiveIsShort, nowNs);
+    secondCopies.review(state, archiveIsShort);
 
     // Entries that are yet to be applied may need any later position.
     irreplaceableFrom = state.position + 1;

@@ -60,7 +60,7 @@ final class SecondCopies {
    * archive is short, it keeps room for the copies that may become due, or the log would take it
    * first.
    */
-  void review(LaneState state, boolean archiveIsShort, long nowNs) {
+  void review(LaneState state, boolean archiveIsShort) {
     if (due.isEmpty()) {
       due.addAll(state.strategies());
     }
@@ -73,7 +73,7 @@ final class SecondCopies {
     for (StrategyRecord strategy : state.strategies()) {
       if (copies.position(strategy.number()) != 0) {
         storedBytes += diskBytes(strategy);
-      } else if (lacksSecond(state, strategy, nowNs)) {
+      } else if (mayLackSecond(state, strategy)) {
         firstBytes += diskBytes(strategy);
       } else {
         continue;
@@ -90,14 +90,21 @@ final class SecondCopies {
     return strategy.memoryBytes() + 2L * Disk.BLOCK_BYTES;
   }
 
-  /** Returns whether one of the twins is absent, or is late with a snapshot that is needed. */
-  private boolean lacksSecond(LaneState state, StrategyRecord strategy, long nowNs) {
-    long lesser = lesserStart(strategy);
+  /** Returns whether one of the twins is absent, or has yet to take a snapshot that is needed. */
+  private boolean mayLackSecond(LaneState state, StrategyRecord strategy) {
     return state.gone == null
         && strategy.needsLog()
-        && (retention.absent(strategy, Site.NORTH)
-            || retention.absent(strategy, Site.SOUTH)
-            || (lesser < retention.safeFrom() && isOverdue(strategy.number(), lesser, nowNs)));
+        && (hasAbsentTwin(strategy) || lesserStart(strategy) < retention.safeFrom());
+  }
+
+  /** Returns the same, once a running twin has had its time. */
+  private boolean lacksSecond(LaneState state, StrategyRecord strategy, long nowNs) {
+    return mayLackSecond(state, strategy)
+        && (hasAbsentTwin(strategy) || isOverdue(strategy.number(), lesserStart(strategy), nowNs));
+  }
+
+  private boolean hasAbsentTwin(StrategyRecord strategy) {
+    return retention.absent(strategy, Site.NORTH) || retention.absent(strategy, Site.SOUTH);
   }
 
   private static long lesserStart(StrategyRecord strategy) {

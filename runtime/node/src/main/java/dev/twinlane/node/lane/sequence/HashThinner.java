@@ -1,14 +1,14 @@
 package dev.twinlane.node.lane.sequence;
 
-import org.agrona.collections.Int2ObjectHashMap;
 import dev.twinlane.io.Site;
-import java.util.function.IntPredicate;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.wire.Entry;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import org.agrona.collections.Hashing;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * Keeps the hashes of a large lane from outgrowing the rest of its log, for one term. Its

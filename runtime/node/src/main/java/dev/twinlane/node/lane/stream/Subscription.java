@@ -1,6 +1,5 @@
 package dev.twinlane.node.lane.stream;
 
-import dev.twinlane.wire.Entry;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.Site;
 import dev.twinlane.log.Batch;
@@ -9,6 +8,7 @@ import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.SlicedPass;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.node.link.Streaming;
+import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.ReplicaEntries;
 import dev.twinlane.wire.Symbols;
