@@ -57,7 +57,13 @@ public final class GatewayReplica implements Agent, GatewayLog {
   /** How long a summary waits for an archive that takes no old fills, while the log has room. */
   private static final long ARCHIVE_PATIENCE_NS = 300_000_000_000L;
 
-  private static final int APPLY_SLICE_BYTES = 1 << 20;
+  /**
+   * A round applies about so many entries, so that it soon writes their requests and reads its
+   * sockets again. Of a longer backlog it takes a quarter, or the sockets would outrun it.
+   */
+  private static final int APPLIED_IN_A_ROUND = 128;
+
+  private static final int MOST_APPLIED_BYTES = 1 << 20;
 
   private final Environment environment;
   private final Site site;
@@ -202,7 +208,7 @@ public final class GatewayReplica implements Agent, GatewayLog {
       deadlineNs = nowNs;
     }
     lead();
-    applied = (int) Math.min(state.position() - before, APPLY_SLICE_BYTES);
+    applied = (int) Math.min(state.position() - before, MOST_APPLIED_BYTES);
     return Math.min(deadlineNs, keepTenure(nowNs));
   }
 
@@ -245,16 +251,20 @@ public final class GatewayReplica implements Agent, GatewayLog {
       }
       reader = log.ownersReader(state.position() + 1);
     }
-    int bytes = 0;
-    Batch batch;
-    while (bytes < APPLY_SLICE_BYTES && (batch = reader.next()) != null) {
+    long backlog = log.applicablePosition() - state.position();
+    long untilPosition = state.position() + Math.max(APPLIED_IN_A_ROUND, backlog / 4);
+    for (int bytes = 0; bytes < MOST_APPLIED_BYTES && state.position() < untilPosition; ) {
+      Batch batch = reader.next();
+      if (batch == null) {
+        return false;
+      }
       bytes += batch.length();
       unsummedBytes += batch.length();
       // An effect may propose, and an append would end the view.
       payload.putBytes(0, batch.buffer(), batch.offset(), batch.length());
       applyPayload(batch.length(), batch.lastPosition());
     }
-    return bytes >= APPLY_SLICE_BYTES;
+    return true;
   }
 
   private void applyPayload(int length, long lastPosition) {

@@ -13,6 +13,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class GatewaySequencer {
   private static final long LONGEST_HOLD_NS = 1_000_000;
 
+  /** Members apply whole batches, so a longer one would keep them from their sockets. */
+  private static final int FULL_BYTES = 48 << 10;
+
   /** What waits for room beyond these is dropped. Members repeat what is lost. */
   private static final long LONGEST_WAIT_NS = 500_000_000;
 
@@ -36,7 +39,7 @@ final class GatewaySequencer {
   GatewaySequencer(ReplicatedLog log, GatewayState state, int segmentBytes) {
     this.log = log;
     term = log.term();
-    fullBytes = Math.min(ReplicatedLog.MAX_PAYLOAD_BYTES, segmentBytes) / 4;
+    fullBytes = Math.min(FULL_BYTES, segmentBytes / 4);
     for (Site site : Site.values()) {
       lives[site.ordinal()] = state.tenure(site).life();
       nextNumbers[site.ordinal()] = state.tenure(site).next();
