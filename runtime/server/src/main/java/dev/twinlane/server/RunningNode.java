@@ -16,6 +16,7 @@ import dev.twinlane.host.OwnCores;
 import dev.twinlane.host.ReadOnlyDisk;
 import dev.twinlane.io.About;
 import dev.twinlane.io.Agent;
+import dev.twinlane.io.Background;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Event;
@@ -46,6 +47,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's agents, each on a host of its own. */
 final class RunningNode implements Closeable {
+  private static final int CORES_TO_WARM_UP_ON = 6;
+
   private final ClusterConfig config;
   private final String node;
   private final Decorators decorators;
@@ -157,7 +160,7 @@ final class RunningNode implements Closeable {
     Site site = Names.siteOf(node).orElseThrow();
     int worker = Names.workerOf(node);
     if (ClusterConfig.isGateway(topology, Names.endpoint(node, lane))) {
-      Warmup.run(environment::nowNs);
+      warmUpTheGateway(environment);
       return Nodes.gateway(environment, topology, site, config.venuesOf(node), passwords);
     } else if (ClusterConfig.isFeedHandler(topology, Names.endpoint(node, lane))) {
       return feedHandler(environment, site, Topology.feedAt(Names.endpoint(node, lane)));
@@ -181,5 +184,13 @@ final class RunningNode implements Closeable {
     WorkerHooks hooks = decorators.workerHooks(Names.endpoint(node, lane));
     return Nodes.workerLane(
         environment, topology, new WorkerLaneId(site, worker, lane), workerLoad, hooks);
+  }
+
+  /** On few cores the rest of the warm-up would take more from trading than it gives. */
+  private static void warmUpTheGateway(Environment environment) {
+    Background.Work<Integer> rest = Warmup.run(environment::nowNs);
+    if (Runtime.getRuntime().availableProcessors() >= CORES_TO_WARM_UP_ON) {
+      environment.bulkBackground("warm-up").submit(rest, days -> {});
+    }
   }
 }

@@ -169,19 +169,17 @@ public final class GatewayReplica implements Agent, GatewayLog {
     return proposer;
   }
 
-  /** Returns whether its inputs commit in good time, so that what it serves is current. */
+  @Override
   public boolean current() {
     return proposer.joined() && state.timeNs() > 0 && proposer.stalledNs() < patienceNs / 4;
   }
 
-  /** Returns whether the other site has a tenure, and takes the log as it grows. */
+  @Override
   public boolean hasCompany() {
     return state.tenure(site.other()).present() && log.peerActive();
   }
 
-  /**
-   * Counts the other site's pulses. Each shows that it has applied the log up to the one before.
-   */
+  @Override
   public long otherPulses() {
     return otherPulses;
   }

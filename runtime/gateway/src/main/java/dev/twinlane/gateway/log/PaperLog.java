@@ -17,7 +17,22 @@ public final class PaperLog {
   private final Map<Site, Proposer> proposers = new EnumMap<>(Site.class);
   private final ArrayDeque<DirectBuffer> proposals = new ArrayDeque<>();
 
-  private record AtSite(GatewayState state, Proposer proposer) implements GatewayLog {}
+  private record AtSite(GatewayState state, Proposer proposer) implements GatewayLog {
+    @Override
+    public boolean current() {
+      return true;
+    }
+
+    @Override
+    public boolean hasCompany() {
+      return false;
+    }
+
+    @Override
+    public long otherPulses() {
+      return 0;
+    }
+  }
 
   public PaperLog(GatewayState state) {
     this.state = state;

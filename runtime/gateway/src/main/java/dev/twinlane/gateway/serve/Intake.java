@@ -1,7 +1,7 @@
 package dev.twinlane.gateway.serve;
 
 import dev.twinlane.gateway.GatewayClock;
-import dev.twinlane.gateway.log.GatewayReplica;
+import dev.twinlane.gateway.log.GatewayLog;
 import dev.twinlane.gateway.log.Proposer;
 import dev.twinlane.gateway.state.Input;
 import dev.twinlane.gateway.state.order.Admission;
@@ -40,7 +40,7 @@ final class Intake {
 
   private static final long LOOK_AGAIN_NS = 2_000_000;
 
-  private final GatewayReplica replica;
+  private final GatewayLog replica;
   private final GatewayClock clock;
   private final Int2ObjectHashMap<Line> lines = new Int2ObjectHashMap<>();
 
@@ -114,7 +114,7 @@ final class Intake {
     }
   }
 
-  Intake(GatewayReplica replica, GatewayClock clock) {
+  Intake(GatewayLog replica, GatewayClock clock) {
     this.clock = clock;
     this.replica = replica;
   }

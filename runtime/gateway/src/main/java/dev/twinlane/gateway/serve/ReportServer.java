@@ -1,6 +1,6 @@
 package dev.twinlane.gateway.serve;
 
-import dev.twinlane.gateway.log.GatewayReplica;
+import dev.twinlane.gateway.log.GatewayLog;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.Site;
@@ -26,7 +26,7 @@ public final class ReportServer extends StreamServer {
   private boolean otherSiteGone;
   private List<Site> inMaintenance = List.of();
 
-  public ReportServer(GatewayReplica replica, Topology topology) {
+  public ReportServer(GatewayLog replica, Topology topology) {
     super(replica, topology.settings());
     logged = new long[topology.lanes()];
     neighbour = topology.logNodes().foundingLanes() - 1;

@@ -1,6 +1,6 @@
 package dev.twinlane.gateway.serve;
 
-import dev.twinlane.gateway.log.GatewayReplica;
+import dev.twinlane.gateway.log.GatewayLog;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.StreamMessage;
@@ -11,9 +11,9 @@ public abstract class StreamServer extends StreamService {
   /** The log never forgets, so the gateway has one life. */
   private static final StreamMessage.Life LIFE = new StreamMessage.Life(1, 0);
 
-  final GatewayReplica replica;
+  final GatewayLog replica;
 
-  StreamServer(GatewayReplica replica, Settings settings) {
+  StreamServer(GatewayLog replica, Settings settings) {
     super(settings);
     this.replica = replica;
   }

@@ -2,7 +2,7 @@ package dev.twinlane.gateway.serve;
 
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.GatewayClock;
-import dev.twinlane.gateway.log.GatewayReplica;
+import dev.twinlane.gateway.log.GatewayLog;
 import dev.twinlane.gateway.log.Proposer;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.Input;
@@ -29,7 +29,7 @@ import org.agrona.DirectBuffer;
  * the links makes good whatever input or answer was lost.
  */
 public final class WorkerLinks implements LinkHandler {
-  private final GatewayReplica replica;
+  private final GatewayLog replica;
   private final GatewayClock clock;
   private final List<FixSettings> venues;
   private final Map<Link, VenueMessage.Login> logins = new LinkedHashMap<>();
@@ -45,7 +45,7 @@ public final class WorkerLinks implements LinkHandler {
 
   private record Fenced(Link link, long epoch) {}
 
-  public WorkerLinks(GatewayReplica replica, GatewayClock clock, List<FixSettings> venues) {
+  public WorkerLinks(GatewayLog replica, GatewayClock clock, List<FixSettings> venues) {
     this.venues = venues;
     this.replica = replica;
     this.clock = clock;

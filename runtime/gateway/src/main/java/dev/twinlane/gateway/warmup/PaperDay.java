@@ -5,6 +5,8 @@ import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.Passwords;
 import dev.twinlane.gateway.log.GatewayLog;
 import dev.twinlane.gateway.log.PaperLog;
+import dev.twinlane.gateway.serve.ReportServer;
+import dev.twinlane.gateway.serve.WorkerLinks;
 import dev.twinlane.gateway.session.LoginHolder;
 import dev.twinlane.gateway.session.Schedule;
 import dev.twinlane.gateway.session.SiteContext;
@@ -18,6 +20,11 @@ import dev.twinlane.io.Site;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
+import dev.twinlane.wire.Sequences;
+import dev.twinlane.wire.Settings;
+import dev.twinlane.wire.StreamMessage;
+import dev.twinlane.wire.Symbols;
+import dev.twinlane.wire.Topology;
 import dev.twinlane.wire.VenueMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +36,12 @@ import java.util.stream.IntStream;
  */
 final class PaperDay implements Effects {
   private static final int STRATEGIES = 8;
+
+  /** How many orders each strategy places, replaces and cancels in one rush. */
+  private static final int RUSHING_ORDERS = 6;
+
+  private static final Topology TOPOLOGY =
+      new Topology(0, 1, List.of(Site.NORTH), Settings.DEFAULTS).withGateway();
   private static final long STEP_NS = 10_000;
   private static final long WAIT_NS = 20_000_000;
   private static final long PULSE_GAP_NS = 1_000_000;
@@ -53,38 +66,65 @@ final class PaperDay implements Effects {
   private List<Site> inMaintenance = List.of();
   private long position;
 
-  private record Member(GatewayLog atSite, LoginHolder holder, Switchboard switchboard) {
+  /** A site's member, with the link of one worker and of one lane. */
+  private final class Member {
+    final GatewayLog atSite;
+    final Switchboard switchboard = new Switchboard();
+    final LoginHolder holder;
+    final WorkerLinks workers;
+    final ReportServer reports;
+    final PaperLink worker;
+    final PaperLink lane;
+
+    Member(Site site) {
+      atSite = log.join(site, Input.Join.of(0, 0, List.of(VENUE)));
+      GatewayClock clock = new GatewayClock(world);
+      clock.onReading(world.wallClockNs(), 0, true);
+      Schedule schedule = Schedule.of(List.of(VENUE), clock, atSite.proposer()).get(0);
+      SiteContext context =
+          SiteContext.of(
+              world,
+              VENUE,
+              List.of(VENUE),
+              Passwords.NONE,
+              atSite::state,
+              clock,
+              schedule,
+              atSite.proposer(),
+              switchboard);
+      holder = new LoginHolder(context, site, Site.NORTH);
+      workers = new WorkerLinks(atSite, clock, List.of(VENUE));
+      reports = new ReportServer(atSite, TOPOLOGY);
+      worker = new PaperLink(workers);
+      worker.tell(VenueMessage.CODEC, new VenueMessage.Login(0, 0));
+      lane = new PaperLink(reports);
+      int[] own = IntStream.range(0, STRATEGIES).filter(i -> i % 2 == site.ordinal()).toArray();
+      lane.tell(StreamMessage.CODEC, new StreamMessage.Select(Symbols.of(own).toBytes()));
+      lane.tell(
+          StreamMessage.CODEC, new StreamMessage.Subscribe(Sequences.first(1), Long.MAX_VALUE));
+    }
+
     void submit(long epoch, Order intent) {
-      atSite.proposer().propose(new Input.Submit(epoch, OrderBytes.of(intent)));
+      worker.submit(epoch, intent);
+    }
+
+    void poll() {
+      switchboard.poll(world.nowNs());
+      holder.poll(state, inMaintenance, world.nowNs());
+      workers.poll(world.nowNs());
+      reports.poll(world.nowNs());
     }
   }
 
   PaperDay() {
-    north = join(Site.NORTH);
-    south = join(Site.SOUTH);
+    north = new Member(Site.NORTH);
+    south = new Member(Site.SOUTH);
+    members.addAll(List.of(north, south));
   }
 
-  private Member join(Site site) {
-    GatewayLog atSite = log.join(site, Input.Join.of(0, 0, List.of(VENUE)));
-    GatewayClock clock = new GatewayClock(world);
-    clock.onReading(world.wallClockNs(), 0, true);
-    Schedule schedule = Schedule.of(List.of(VENUE), clock, atSite.proposer()).get(0);
-    Switchboard switchboard = new Switchboard();
-    SiteContext context =
-        SiteContext.of(
-            world,
-            VENUE,
-            List.of(VENUE),
-            Passwords.NONE,
-            atSite::state,
-            clock,
-            schedule,
-            atSite.proposer(),
-            switchboard);
-    LoginHolder holder = new LoginHolder(context, site, Site.NORTH);
-    Member member = new Member(atSite, holder, switchboard);
-    members.add(member);
-    return member;
+  /** Returns how many frames South has sent to its worker and to its lane. */
+  List<Long> framesFromSouth() {
+    return List.of(south.worker.frames, south.lane.frames);
   }
 
   /** North either dies with orders under way, or enters maintenance. */
@@ -112,7 +152,7 @@ final class PaperDay implements Effects {
     }
     epoch = ++position;
     for (Order intent : outbox) {
-      send(new VenueMessage.Declare(epoch, OrderBytes.of(intent)));
+      south.worker.tell(VenueMessage.CODEC, new VenueMessage.Declare(epoch, OrderBytes.of(intent)));
     }
     fenceAll(south, epoch);
     trade(south, epoch);
@@ -124,11 +164,10 @@ final class PaperDay implements Effects {
   }
 
   private void fenceAll(Member emitter, long epoch) {
-    List<Long> profiles = List.of(VENUE.orders().profileNumbersOf("paper"));
     for (int strategy = 0; strategy < STRATEGIES; strategy++) {
-      send(new VenueMessage.Fence(strategy, epoch, 0, "paper"));
-      emitter.atSite.proposer().propose(new Input.Fence(0, strategy, epoch, 0, "paper", profiles));
+      emitter.worker.tell(VenueMessage.CODEC, new VenueMessage.Fence(strategy, epoch, 0, "paper"));
     }
+    emitter.worker.tell(VenueMessage.CODEC, new VenueMessage.Ping(world.nowNs()));
     settle();
   }
 
@@ -143,6 +182,20 @@ final class PaperDay implements Effects {
     }
     placeAll(emitter, epoch, true);
     settle();
+    rush(emitter, epoch);
+  }
+
+  /** Only code that has run some thousand times is compiled for speed. */
+  private void rush(Member emitter, long epoch) {
+    List<Order> resting = new ArrayList<>();
+    for (int i = 0; i < RUSHING_ORDERS; i++) {
+      resting.addAll(placeAll(emitter, epoch, false));
+    }
+    settle();
+    for (Order.Kind change : List.of(Order.Kind.REPLACE, Order.Kind.CANCEL)) {
+      resting.forEach(order -> emitter.submit(epoch, intent(order.strategy, change, order.id)));
+      settle();
+    }
   }
 
   private List<Order> placeAll(Member emitter, long epoch, boolean immediate) {
@@ -182,15 +235,9 @@ final class PaperDay implements Effects {
     for (int quietSteps = 0; quietSteps < 2; ) {
       world.pass(STEP_NS);
       boolean committed = log.commit(world.wallClockNs());
-      members.forEach(member -> member.switchboard.poll(world.nowNs()));
-      members.forEach(member -> member.holder.poll(state, inMaintenance, world.nowNs()));
+      members.forEach(Member::poll);
       quietSteps = world.venue.deliver() || committed ? 0 : quietSteps + 1;
     }
-  }
-
-  /** Takes a message through both ends of a worker's link. */
-  private static void send(VenueMessage message) {
-    VenueMessage.CODEC.fromBytes(VenueMessage.CODEC.toBytes(message));
   }
 
   @Override
@@ -200,7 +247,7 @@ final class PaperDay implements Effects {
 
   @Override
   public void onAnswer(VenueMessage.Answer answer) {
-    send((VenueMessage) answer);
+    members.forEach(member -> member.workers.onAnswer(answer));
   }
 
   @Override

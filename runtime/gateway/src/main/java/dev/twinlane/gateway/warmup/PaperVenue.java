@@ -189,7 +189,8 @@ final class PaperVenue {
               .add(Tags.CUM_QTY, filled)
               .add(Tags.LEAVES_QTY, leaves)
               .add(Tags.TRANSACT_TIME, FixValues.timestampText(clock.getAsLong()));
-      for (int tag : new int[] {Tags.CL_ORD_ID, Tags.ORIG_CL_ORD_ID, Tags.SYMBOL, Tags.SIDE}) {
+      for (int tag :
+          new int[] {Tags.CL_ORD_ID, Tags.ORIG_CL_ORD_ID, Tags.SYMBOL, Tags.SIDE, Tags.PRICE}) {
         if (!request.text(tag).isEmpty()) {
           report.add(tag, request.text(tag));
         }

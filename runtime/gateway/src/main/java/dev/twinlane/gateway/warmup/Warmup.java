@@ -1,5 +1,7 @@
 package dev.twinlane.gateway.warmup;
 
+import dev.twinlane.io.Background;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -7,18 +9,26 @@ import java.util.function.LongSupplier;
  * open, or the other site's loss.
  */
 public final class Warmup {
-  private static final int DAYS = 64;
+  private static final int DAYS = 32;
 
-  /** A slow machine gets less, so that the member is soon back. */
+  /** The member waits no longer than this, so that it is soon back. */
   private static final long LONGEST_NS = 1_000_000_000;
 
   private Warmup() {}
 
-  public static void run(LongSupplier nowNs) {
+  /** Plays days for a second at most. Returns a job that plays the rest, and gives their number. */
+  public static Background.Work<Integer> run(LongSupplier nowNs) {
     long endNs = nowNs.getAsLong() + LONGEST_NS;
-    for (int day = 0; day < DAYS && nowNs.getAsLong() < endNs; day += 2) {
+    int left = DAYS - play(DAYS, () -> nowNs.getAsLong() < endNs);
+    return () -> play(left, () -> true);
+  }
+
+  private static int play(int mostDays, BooleanSupplier hasTime) {
+    int days = 0;
+    for (; days < mostDays && hasTime.getAsBoolean(); days += 2) {
       new PaperDay().play(true);
       new PaperDay().play(false);
     }
+    return days;
   }
 }

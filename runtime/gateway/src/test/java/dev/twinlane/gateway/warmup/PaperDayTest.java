@@ -2,7 +2,7 @@ package dev.twinlane.gateway.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.twinlane.fakes.KnownBug;
+import dev.twinlane.gateway.serve.ReportServer;
 import dev.twinlane.gateway.serve.WorkerLinks;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.io.Site;
@@ -14,7 +14,6 @@ import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PaperDayTest {
   @ParameterizedTest
@@ -31,14 +30,13 @@ class PaperDayTest {
     // Each of eight strategies has two fences, two replaces, and five orders that fill and end.
     assertThat(Sequences.number(day.state.reports().next()))
         .isGreaterThanOrEqualTo(8 * (2 + 2 + 5 * 3));
+    assertThat(day.framesFromSouth().get(0)).as("answers to its worker").isGreaterThan(8);
+    assertThat(day.framesFromSouth().get(1)).as("frames to its lane").isGreaterThan(200);
     // Each site hears 64 refreshes of three ticks.
     assertThat(day.state.feed().ticks()).isGreaterThanOrEqualTo(2 * 64 * 3);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K406: the warm-up leaves part of an order's path cold",
-      withExceptions = KnownBug.class)
   void theWarmupLoadsTheCodeThatTakesAWorkersOrders() throws Exception {
     try (FreshClasses fresh = new FreshClasses()) {
       LongSupplier clock = System::nanoTime;
@@ -47,8 +45,8 @@ class PaperDayTest {
           .getMethod("run", LongSupplier.class)
           .invoke(null, clock);
       assertThat(fresh.hasLoaded(GatewayState.class)).isTrue();
-      KnownBug.shows(
-          "true but was false", () -> assertThat(fresh.hasLoaded(WorkerLinks.class)).isTrue());
+      assertThat(fresh.hasLoaded(WorkerLinks.class)).isTrue();
+      assertThat(fresh.hasLoaded(ReportServer.class)).isTrue();
     }
   }
 
