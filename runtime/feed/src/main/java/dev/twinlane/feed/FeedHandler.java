@@ -15,7 +15,7 @@ import org.agrona.BitUtil;
  * One site's feed handler. Datagrams pass from the {@link Lines} through the {@link MoldReceiver}
  * and the {@link TickNumberer} onto the {@link Tape}, from which the {@link TickServer} serves the
  * lanes. It stores nothing: after a restart it replays the session, or takes the books of its
- * {@link Twin}.
+ * {@link Twin}, or else one of the {@link Snapshots}.
  */
 public final class FeedHandler implements Agent {
   static final int KEPT_MESSAGES = 1 << 19;
@@ -37,33 +37,54 @@ public final class FeedHandler implements Agent {
   private final Lines lines;
   private final Twin twin;
   private final TwinService twinService;
+  private final Lag lag;
+  private final Snapshots snapshots;
   private final Repairs repairs;
   private final VenueDays days;
   private final FeedClock clock;
   private final TickServer server;
   private final QuietRepeats quietRepeats;
 
+  /** A handler keeps so many messages, and at least twice as many ticks. */
+  record Sizes(int keptMessages, int mostOrders) {}
+
   /** Makes the handler of feed 0. */
   public FeedHandler(Environment environment, Topology topology, Site site, FeedSettings settings) {
-    this(environment, topology, site, 0, settings);
+    this(environment, topology, site, 0, settings, "");
   }
 
-  /** The settings list a named feed's symbols in the order of the cluster's numbers for them. */
+  /**
+   * The settings list a named feed's symbols in the order of the cluster's numbers for them.
+   *
+   * @param password that of the site's login to GLIMPSE, or empty
+   */
   public FeedHandler(
-      Environment environment, Topology topology, Site site, int feed, FeedSettings settings) {
-    this(environment, topology, site, feed, settings, KEPT_MESSAGES, MOST_ORDERS);
+      Environment environment,
+      Topology topology,
+      Site site,
+      int feed,
+      FeedSettings settings,
+      String password) {
+    this(
+        environment,
+        topology,
+        site,
+        feed,
+        settings,
+        password,
+        new Sizes(KEPT_MESSAGES, MOST_ORDERS));
   }
 
-  /** It keeps the last {@code kept} messages, and at least twice as many ticks. */
   FeedHandler(
       Environment environment,
       Topology topology,
       Site site,
       int feed,
       FeedSettings settings,
-      int kept,
-      int mostOrders) {
-    this.mostOrders = mostOrders;
+      String password,
+      Sizes sizes) {
+    int kept = sizes.keptMessages;
+    mostOrders = sizes.mostOrders;
     this.environment = environment;
     name = feed == 0 ? "" : topology.feed(feed).name();
     mostBehindNs = topology.settings().failureTimeoutNs() / 2;
@@ -77,6 +98,7 @@ public final class FeedHandler implements Agent {
     receiver = new MoldReceiver(kept, numberer);
     clock = new FeedClock(days);
     lines = new Lines(environment, settings.at(site), receiver, numberer, clock);
+    lag = new Lag(receiver);
     twin =
         new Twin(
             environment,
@@ -84,9 +106,13 @@ public final class FeedHandler implements Agent {
             settings.fingerprint(),
             lines,
             receiver,
-            numberer);
+            numberer,
+            lag);
     twinService = new TwinService(settings.fingerprint(), receiver, numberer);
-    repairs = new Repairs(environment, lines, receiver, numberer, twin);
+    Parts parts = new Parts(lines, receiver, numberer, twin, lag);
+    snapshots =
+        new Snapshots(environment, settings.at(site).glimpse(), password, mostOrders, parts);
+    repairs = new Repairs(environment, parts, snapshots);
     Outlet outlet =
         feed == 0 ? Outlet.OF_THE_VENUE : Outlet.of(topology.feed(feed), settings.fingerprint());
     server =
@@ -114,8 +140,11 @@ public final class FeedHandler implements Agent {
 
   @Override
   public long poll(long nowNs) {
+    long dueNs = snapshots.poll(nowNs);
+    receiver.hold(snapshots.isLoading() || twin.isLoading(nowNs));
     receiver.endRound();
-    long dueNs = Math.min(lines.poll(nowNs), repairs.poll(nowNs));
+    lag.look(nowNs);
+    dueNs = Math.min(dueNs, Math.min(lines.poll(nowNs), repairs.poll(nowNs)));
     if (numberer.orders() > mostOrders) {
       environment.alarm(
           "the feed has over %d resting orders, so the books start empty".formatted(mostOrders));
@@ -153,7 +182,7 @@ public final class FeedHandler implements Agent {
         isBehind(environment.nowNs()),
         numberer.hasWholeBooks(),
         repairs.requests(),
-        repairs.lost(),
+        repairs.lost() + snapshots.skipped(),
         numberer.malformed(),
         lines.strayPackets(),
         numberer.timeErrorNs(),
@@ -173,8 +202,9 @@ public final class FeedHandler implements Agent {
   private boolean isBehind(long nowNs) {
     boolean onlyBusy =
         receiver.hasBacklog()
-            && receiver.lacking() < receiver.missing() / 2
+            && receiver.hasMost()
+            && !receiver.isHeld()
             && twin.leadNs(nowNs) < MOST_BUSY_NS;
-    return repairs.behindNs(nowNs) >= mostBehindNs && !onlyBusy;
+    return lag.behindNs(nowNs) >= mostBehindNs && !onlyBusy;
   }
 }

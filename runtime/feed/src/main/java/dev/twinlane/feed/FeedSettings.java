@@ -21,11 +21,30 @@ public record FeedSettings(
    * How one site gets the feed.
    *
    * @param lines where line A arrives, and then any other
-   * @param networkInterface on which groups are joined, or empty if no line is one
+   * @param networkInterface on which groups are joined, or one for each line with spaces between
+   *     them, or empty if no line is a group
    * @param rerequest the servers that repeat lost messages
    */
   public record Access(
-      List<Datagrams.Place> lines, String networkInterface, List<Datagrams.Place> rerequest) {}
+      List<Datagrams.Place> lines,
+      String networkInterface,
+      List<Datagrams.Place> rerequest,
+      Glimpse glimpse) {
+    public Access(
+        List<Datagrams.Place> lines, String networkInterface, List<Datagrams.Place> rerequest) {
+      this(lines, networkInterface, rerequest, Glimpse.NONE);
+    }
+
+    public String interfaceOf(Datagrams.Place line) {
+      String[] names = networkInterface.split(" ", -1);
+      return names[Math.min(names.length - 1, Math.max(0, lines.indexOf(line)))];
+    }
+  }
+
+  /** The servers that give snapshots of the books, and the name under which a site logs in. */
+  public record Glimpse(List<Datagrams.Place> servers, String login) {
+    public static final Glimpse NONE = new Glimpse(List.of(), "");
+  }
 
   public FeedSettings {
     for (String symbol : symbols) {

@@ -43,6 +43,7 @@ final class Lines implements Agent {
   private final Set<String> formerSessions = new HashSet<>();
   private long openAtNs;
   private long heardNs;
+  private long frontNs;
   private int server;
   private long strayPackets;
 
@@ -85,6 +86,20 @@ final class Lines implements Agent {
   /** Returns whether two packets in a row have shown that the feed has come as far as a message. */
   boolean confirm(long message) {
     return lines.stream().anyMatch(line -> line.confirmed() >= message);
+  }
+
+  /** Returns when a line last showed that the session goes on, and is no further than is known. */
+  long frontNs() {
+    return frontNs;
+  }
+
+  /**
+   * Returns whether a line has brought a message from one on, before the time of those that precede
+   * it. The line's is then an earlier session of the same name.
+   */
+  boolean contradict(long message, long precedingNs) {
+    return lines.stream()
+        .anyMatch(line -> line.order.number() >= message && line.order.timeNs() < precedingNs);
   }
 
   /** Returns how many messages are sure to fit one answer of a re-request server. */
@@ -194,7 +209,7 @@ final class Lines implements Agent {
     void open() {
       try {
         if (socket == null) {
-          socket = environment.openDatagrams(place, access.networkInterface(), this);
+          socket = environment.openDatagrams(place, access.interfaceOf(place), this);
           problem = "";
         }
       } catch (IOException e) {
@@ -229,8 +244,11 @@ final class Lines implements Agent {
         heardNs = environment.nowNs();
         onNumber(receiver.offeredNumber());
         Lines.this.heardNs = heardNs;
+        frontNs = lastEnd == receiver.next() + receiver.missing() ? heardNs : frontNs;
         // A slower line's copy says nothing of the present.
-        if (receiver.missing() == 0 && (receiver.next() != wanted || lastNumber == wanted)) {
+        if (receiver.missing() == 0
+            && !receiver.isHeld()
+            && (receiver.next() != wanted || lastNumber == wanted)) {
           onLatestPacket(receiver.next() != wanted, numberer.timeNs() != formerNs);
         }
       }
@@ -287,6 +305,7 @@ final class Lines implements Agent {
         numberer.onLiveMessage();
       } else {
         clock.onIdle();
+        numberer.onQuiet(clock.punctualNs(), receiver.next());
       }
       if (movedTime) {
         clock.onLiveMessage(numberer.timeNs());

@@ -36,6 +36,8 @@ final class Repairs implements Agent {
   private final MoldReceiver receiver;
   private final TickNumberer numberer;
   private final Twin twin;
+  private final Lag lag;
+  private final Snapshots snapshots;
   private long askAtNs = Long.MAX_VALUE;
   private long stuckAt;
   private int attempts;
@@ -51,29 +53,17 @@ final class Repairs implements Agent {
   private long lackingAtLook;
   private int losingLooks;
 
-  /** Since {@link #behindSinceNs} it has known of the messages below this. */
-  private long owed;
-
-  private long behindSinceNs;
   private long requests;
   private long lost;
 
-  Repairs(
-      Environment environment,
-      Lines lines,
-      MoldReceiver receiver,
-      TickNumberer numberer,
-      Twin twin) {
+  Repairs(Environment environment, Parts parts, Snapshots snapshots) {
     this.environment = environment;
-    this.lines = lines;
-    this.receiver = receiver;
-    this.numberer = numberer;
-    this.twin = twin;
-  }
-
-  /** Returns for how long it has known of a message that it has yet to apply. */
-  long behindNs(long nowNs) {
-    return owed == 0 ? 0 : nowNs - behindSinceNs;
+    this.snapshots = snapshots;
+    lines = parts.lines();
+    receiver = parts.receiver();
+    numberer = parts.numberer();
+    twin = parts.twin();
+    lag = parts.lag();
   }
 
   long requests() {
@@ -87,18 +77,15 @@ final class Repairs implements Agent {
   @Override
   public long poll(long nowNs) {
     if (receiver.missing() == 0) {
-      owed = 0;
       stuckAt = 0;
       askedUntil = 0;
       losingLooks = 0;
       return Long.MAX_VALUE;
     }
-    if (receiver.next() >= owed) {
-      owed = receiver.next() + receiver.missing();
-      behindSinceNs = nowNs;
-    }
     watchProgress(nowNs);
-    if (receiver.hasBacklog()) {
+    if (receiver.isHeld()) {
+      return nowNs + RETRY_NS;
+    } else if (receiver.hasBacklog()) {
       return nowNs;
     }
     boolean overtaken = receiver.gapEnd() < askedUntil;
@@ -113,6 +100,7 @@ final class Repairs implements Agent {
       return askAtNs;
     } else if ((attempts >= MOST_ATTEMPTS || losingLooks >= HOPELESS_LOOKS)
         && !twin.isAhead(nowNs)
+        && !snapshots.mayHelp(nowNs)
         && lines.areAlive(nowNs)
         && lines.confirm(receiver.gapEnd())) {
       // If each gap had a wait of its own, steady loss would put it ever further behind.
@@ -134,7 +122,7 @@ final class Repairs implements Agent {
     if (nowNs >= lookAtNs) {
       long lacking = Math.max(receiver.lacking(), receiver.missing() - MOST_KEPT_WAITING);
       losingLooks =
-          lacking < lackingAtLook ? 0 : losingLooks + (behindNs(nowNs) >= LOOK_NS ? 1 : 0);
+          lacking < lackingAtLook ? 0 : losingLooks + (lag.behindNs(nowNs) >= LOOK_NS ? 1 : 0);
       lackingAtLook = lacking;
       lookAtNs = nowNs + LOOK_NS;
     }

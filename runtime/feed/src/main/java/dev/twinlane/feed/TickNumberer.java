@@ -2,6 +2,7 @@ package dev.twinlane.feed;
 
 import dev.twinlane.api.TickKind;
 import dev.twinlane.feed.book.Books;
+import dev.twinlane.feed.book.BooksCopy;
 import dev.twinlane.feed.book.ItchDecoder;
 import dev.twinlane.feed.book.TickSink;
 import dev.twinlane.feed.mold.Messages;
@@ -27,6 +28,9 @@ import java.util.concurrent.TimeUnit;
  * <p>Only a clock can tell that a message is from the future, and a site that reads it later may
  * believe it. So the numbers also leap before and after such messages, and two sites that judge
  * them differently share no number from there on.
+ *
+ * <p>Two sites seldom get the same snapshot. So after one the ticks <em>resume</em> only at a round
+ * time, by which the books no longer depend on which it was.
  */
 final class TickNumberer implements MoldReceiver.Listener, TickSink {
   /** It allows 31 million ticks a second, on average since the last leap. */
@@ -46,6 +50,17 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
 
   /** The last cluster version whose books take a hidden trade for proof of the best prices. */
   private static final int HIDDEN_TRADES_PROVE_UNTIL = 4;
+
+  /**
+   * Ticks resume at a multiple of this. Sites that resume at different ones are then too many
+   * numbers apart to use the same before one has taken the other's books.
+   */
+  private static final long RESUME_EVERY_NS = 250_000_000;
+
+  /** So many of a message number's low bits tell two resumptions at the same time apart. */
+  private static final int RESUME_MASK = 0xfff;
+
+  private static final long NOT_RESUMING = -1;
 
   /** Why the numbers are to leap at the next message. */
   enum Leap {
@@ -91,6 +106,12 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
   private int mistimedPackets;
   private boolean twinIsOlder;
 
+  /** The number of the message in hand. */
+  private long message;
+
+  /** While it resumes, a time that the books have not passed, or 0 if it knows of none yet. */
+  private long resumeAfterNs = NOT_RESUMING;
+
   TickNumberer(Environment environment, FeedSettings settings, Tape tape, VenueDays days) {
     this.days = days;
     this.environment = environment;
@@ -98,7 +119,7 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
     this.tape = tape;
     settings.symbols().forEach(symbol -> numbers.put(symbol, numbers.size()));
     settings.depth().forEach(symbol -> withDepth.set(number(symbol)));
-    replaceBooks(withoutStatuses(new byte[numbers.size()]));
+    replaceBooks(newBooks().take(withoutStatuses(new byte[numbers.size()])));
   }
 
   State state() {
@@ -137,8 +158,38 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
     return books.liveOrders();
   }
 
-  byte[] saveBooks() {
-    return books.save(numbers.size(), true);
+  BooksCopy copyBooks() {
+    return books.copy(numbers.size());
+  }
+
+  IncomingBooks newBooks() {
+    return new IncomingBooks(this, settings.symbols());
+  }
+
+  /** Returns whether its books are a snapshot's, and have yet to give a tick. */
+  boolean isResuming() {
+    return resumeAfterNs != NOT_RESUMING;
+  }
+
+  /** Takes whole books, which the messages from the next on continue. */
+  void onSnapshot(IncomingBooks snapshot) {
+    replaceBooks(snapshot);
+    booksFrom = 1;
+    due = Leap.LOSS;
+    resumeAfterNs = 0;
+    tape.voidQuotes();
+  }
+
+  /** Notes that a heartbeat has shown that no message before a time is still to come. */
+  void onQuiet(long untilNs, long nextMessage) {
+    if (isResuming()) {
+      message = nextMessage;
+      resumeBy(untilNs);
+      if (resumeAfterNs == 0) {
+        resumeAfterNs = days.timeNs();
+        midnightNs = midnightOf(resumeAfterNs);
+      }
+    }
   }
 
   /** Beside a handler of an earlier release, it must give that one's ticks. */
@@ -162,7 +213,7 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
     books.repeat(symbol, to);
   }
 
-  void restore(State state, byte[] savedBooks) {
+  void restore(State state, IncomingBooks savedBooks) {
     timeNs = state.timeNs;
     replaceBooks(savedBooks);
     tape.restartAt(state.nextTick, state.timeNs);
@@ -192,7 +243,7 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
 
   void onNewSession(boolean afterLoss) {
     leftLineage = lineage;
-    replaceBooks(withoutStatuses(new byte[numbers.size()]));
+    replaceBooks(newBooks().take(withoutStatuses(new byte[numbers.size()])));
     booksFrom = 1;
     due = afterLoss || due == Leap.LOSS ? Leap.LOSS : Leap.NEW_SESSION;
     tape.voidQuotes();
@@ -206,8 +257,8 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
    * Forgets all orders, since one whose end was lost would show as a price for the rest of the day.
    */
   void onLoss(long nextMessage) {
-    byte[] halts = withoutStatuses(books.save(numbers.size(), false));
-    replaceBooks(Books.markPartial(numbers.size(), halts));
+    byte[] halts = withoutStatuses(books.saveHalts(numbers.size()));
+    replaceBooks(newBooks().take(Books.markPartial(numbers.size(), halts)));
     booksFrom = nextMessage;
     due = Leap.LOSS;
     tape.voidQuotes();
@@ -221,6 +272,7 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
   @Override
   public void onMessages(Messages messages) {
     byte[] packet = messages.packet().array();
+    long first = messages.firstNumber();
     for (int from = 0; from < messages.count(); from += Books.MOST_EXPECTED) {
       int to = Math.min(messages.count(), from + Books.MOST_EXPECTED);
       for (int i = from; i < to; i++) {
@@ -228,6 +280,7 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
       }
       decoder.fetchExpected();
       for (int i = from; i < to; i++) {
+        message = first + i;
         onMessage(packet, messages.offset(i), messages.length(i));
       }
     }
@@ -278,17 +331,10 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
     return Books.markStatusesUnknown(numbers.size(), halts);
   }
 
-  private void replaceBooks(byte[] saved) {
-    muted = true;
-    books = new Books(this, numbers.size());
-    books.repeatForLateReaders();
+  private void replaceBooks(IncomingBooks incoming) {
+    resumeAfterNs = NOT_RESUMING;
+    books = incoming.takeOver(timeNs);
     books.takeHiddenTradesForProof(twinIsOlder);
-    for (String symbol : settings.symbols()) {
-      books.book(symbol);
-    }
-    books.restore(numbers.size(), saved);
-    books.advanceTo(timeNs);
-    muted = false;
     decoder = new ItchDecoder(books, false, this::advance);
     settings.symbols().forEach(decoder::list);
   }
@@ -296,7 +342,7 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
   /** Returns a message's time since 1970, which never goes back, nor far past the venue's clock. */
   private long advance(long sinceMidnightNs) {
     long dayNs = midnightNs;
-    if (due != Leap.NONE) {
+    if (due != Leap.NONE && resumeAfterNs <= 0) {
       dayNs = midnightBefore(sinceMidnightNs);
     } else if (dayNs + sinceMidnightNs < timeNs - ItchDecoder.DAY_NS + CLOCK_ERROR_NS) {
       dayNs += ItchDecoder.DAY_NS;
@@ -311,7 +357,11 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
       setDisbelieved(true);
       return timeNs;
     }
-    if (repeatsAnotherSession(dayNs + sinceMidnightNs)) {
+    if (isResuming() && !resumeBy(dayNs + sinceMidnightNs)) {
+      midnightNs = dayNs;
+      resumeAfterNs = Math.max(resumeAfterNs, dayNs + sinceMidnightNs);
+      return timeNs;
+    } else if (repeatsAnotherSession(dayNs + sinceMidnightNs)) {
       due = Leap.LOSS;
       return timeNs;
     }
@@ -326,12 +376,29 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
     return timeNs;
   }
 
+  /** Resumes if a round time lies between the books' and this one, and returns whether it has. */
+  private boolean resumeBy(long untilNs) {
+    long roundNs = untilNs - untilNs % RESUME_EVERY_NS;
+    if (resumeAfterNs == 0 || roundNs <= Math.max(resumeAfterNs, timeNs)) {
+      return false;
+    }
+    resumeAfterNs = NOT_RESUMING;
+    timeNs = roundNs;
+    midnightNs = midnightOf(roundNs);
+    disbelieved = false;
+    due = Leap.NONE;
+    leap(roundNs / NS_PER_NUMBER + (message & RESUME_MASK), roundNs);
+    return true;
+  }
+
   /** Returns the midnight from which a recent message counts its time. */
   long midnightBefore(long sinceMidnightNs) {
-    Instant latest =
-        Instant.EPOCH.plusNanos(environment.wallClockNs() + CLOCK_ERROR_NS - sinceMidnightNs);
+    return midnightOf(environment.wallClockNs() + CLOCK_ERROR_NS - sinceMidnightNs);
+  }
+
+  private long midnightOf(long atNs) {
     return TimeUnit.SECONDS.toNanos(
-        LocalDate.ofInstant(latest, settings.timeZone())
+        LocalDate.ofInstant(Instant.EPOCH.plusNanos(atNs), settings.timeZone())
             .atStartOfDay(settings.timeZone())
             .toEpochSecond());
   }

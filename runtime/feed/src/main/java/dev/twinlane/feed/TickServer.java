@@ -190,13 +190,18 @@ final class TickServer extends StreamService {
         return sequence;
       }
       long to = onward.number() + shift(day);
-      if (unknown && to < close && fromNs <= day.closeNs()) {
+      if (unknown && to < close && Math.max(fromNs, onward.lostUntilNs()) <= day.closeNs()) {
         StreamMessage.CODEC.send(link, new StreamMessage.Gap(sequence, sequence + 1));
-        Tape quotes = tape.quotesAt(onward.number()).restated(fromNs - 1);
+        // The quotes are those of the tape's next tick, which a loss may part from that time.
+        long heldNs = Math.max(fromNs - 1, onward.lostUntilNs());
+        Tape quotes = tape.quotesAt(onward.number()).restated(heldNs);
         return pass(link, restate(link, quotes, sequence + 1, to), to, false);
       }
       // A loss before the open costs ticks after it, of the orders that the books lack.
-      boolean beginsInPart = !wholeBooks && Sequences.number(sequence) <= 1 + openingTicks;
+      boolean unproven =
+          day.closeNs() != StreamMessage.Hours.OPEN && clock.provenNs() < day.openNs();
+      boolean beginsInPart =
+          (!wholeBooks || unproven) && Sequences.number(sequence) <= 1 + openingTicks;
       return pass(
           link,
           sequence,

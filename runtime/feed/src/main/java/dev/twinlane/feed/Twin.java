@@ -8,7 +8,6 @@ import dev.twinlane.io.Environment;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
-import java.nio.ByteBuffer;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +25,15 @@ final class Twin implements LinkHandler, Agent {
   /** No line is so late at the turn of a session. */
   private static final int STANDINGS_TO_ALARM = 1000;
 
+  /** A handler that has most of the messages gets so long to catch up by itself. */
+  private static final long CATCH_UP_NS = 1_000_000_000;
+
   private final Environment environment;
   private final int fingerprint;
   private final Lines lines;
   private final MoldReceiver receiver;
   private final TickNumberer numberer;
+  private final Lag lag;
   private final Dialer dialer;
   private TwinMessage.@Nullable Standing standing;
   private int disagreements;
@@ -38,7 +41,9 @@ final class Twin implements LinkHandler, Agent {
   private boolean differsInSettings;
   private boolean asking;
   private boolean fetching;
-  private @Nullable ByteBuffer books;
+  private @Nullable IncomingBooks books;
+  private int booksBytes;
+  private long askedNs;
   private long joinedNs;
 
   Twin(
@@ -47,7 +52,9 @@ final class Twin implements LinkHandler, Agent {
       int fingerprint,
       Lines lines,
       MoldReceiver receiver,
-      TickNumberer numberer) {
+      TickNumberer numberer,
+      Lag lag) {
+    this.lag = lag;
     this.environment = environment;
     this.fingerprint = fingerprint;
     this.lines = lines;
@@ -75,6 +82,20 @@ final class Twin implements LinkHandler, Agent {
     return standing != null && isAhead(nowNs)
         ? standing.numberer().timeNs() - numberer.timeNs()
         : 0;
+  }
+
+  /** Returns whether its books are on their way, or are whole and up to date. */
+  boolean mayGiveWholeBooks(long nowNs) {
+    return standing != null
+        && isHeard(nowNs)
+        && standing.session().equals(receiver.session())
+        && standing.numberer().booksFrom() == 1
+        && (fetching || standing.next() >= lag.publishedLately());
+  }
+
+  /** Returns whether its books are arriving, so that the feed's packets should wait for them. */
+  boolean isLoading(long nowNs) {
+    return fetching && nowNs - askedNs < SILENT_NS;
   }
 
   /** Returns whether lanes may still need ticks from before the books came, which only it has. */
@@ -117,7 +138,7 @@ final class Twin implements LinkHandler, Agent {
         receiver.take(new UnsafeBuffer(repeated.packet()), 0, repeated.packet().length);
       }
     } else if (message instanceof TwinMessage.BooksPart part) {
-      take(part);
+      take(link, part);
     }
   }
 
@@ -149,8 +170,11 @@ final class Twin implements LinkHandler, Agent {
     TickNumberer.State ours = numberer.state();
     TickNumberer.State theirs = twin.numberer();
     disagreements = !apart && theirs.lineage() > ours.lineage() ? disagreements + 1 : 0;
-    boolean outOfReach = sameSession && twin.oldest() > receiver.next();
-    if (fetching) {
+    boolean outOfReach =
+        sameSession
+            && twin.oldest() > receiver.next()
+            && (!receiver.hasMost() || receiver.isFull() || lag.triedNs() >= CATCH_UP_NS);
+    if (fetching || receiver.isHeld() || numberer.isResuming()) {
       return;
     } else if (disagreements >= STANDINGS_TO_DISAGREE
         && sameSession
@@ -160,15 +184,27 @@ final class Twin implements LinkHandler, Agent {
       environment.note("the other site lost messages that this one has, and will take its books");
     } else if (disagreements >= STANDINGS_TO_DISAGREE || (outOfReach && disagreements == 0)) {
       fetching = true;
-      TwinMessage.CODEC.send(dialer.link(), new TwinMessage.AskBooks());
+      booksBytes = 0;
+      askBooks();
     }
   }
 
-  private void take(TwinMessage.BooksPart part) {
-    ByteBuffer all = books != null ? books : ByteBuffer.allocate(part.totalBytes());
-    books = all.put(part.bytes());
-    if (all.hasRemaining()) {
-      TwinMessage.CODEC.send(dialer.link(), new TwinMessage.AskBooks());
+  private void askBooks() {
+    askedNs = environment.nowNs();
+    TwinMessage.CODEC.send(dialer.link(), new TwinMessage.AskBooks());
+  }
+
+  private void take(Link link, TwinMessage.BooksPart part) {
+    booksBytes += part.bytes().length;
+    boolean more = booksBytes < part.totalBytes();
+    if (more) {
+      // The next part travels while this one is entered.
+      askBooks();
+      link.flush();
+    }
+    IncomingBooks all = (books != null ? books : numberer.newBooks()).take(part.bytes());
+    books = all;
+    if (more) {
       return;
     }
     books = null;
@@ -176,12 +212,15 @@ final class Twin implements LinkHandler, Agent {
     disagreements = 0;
     joinedNs = environment.nowNs();
     long formerNs = numberer.timeNs();
-    numberer.restore(part.standing().numberer(), all.array());
+    numberer.restore(part.standing().numberer(), all);
     TwinMessage.Standing taken = part.standing();
-    if (taken.next() < receiver.next() && taken.numberer().timeNs() > formerNs) {
+    long takenNs = taken.numberer().timeNs();
+    if ((taken.next() < receiver.next() && takenNs > formerNs)
+        || lines.contradict(taken.next(), takenNs)) {
       receiver.begin(taken.session());
     }
     receiver.moveTo(taken.session(), taken.next());
+    lag.onNewBooks();
     environment.note("took the other site's books, as of message " + part.standing().next());
   }
 }

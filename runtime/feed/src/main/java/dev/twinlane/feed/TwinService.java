@@ -1,25 +1,29 @@
 package dev.twinlane.feed;
 
+import dev.twinlane.feed.book.BooksCopy;
 import dev.twinlane.feed.mold.MoldReceiver;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
-import java.nio.ByteBuffer;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the other site's handler where this one stands, and gives it messages and books. */
 final class TwinService implements LinkHandler, Agent {
   private static final long STANDING_GAP_NS = 5_000_000;
-  private static final int PART_BYTES = 1 << 20;
 
-  private record Copy(TwinMessage.Standing standing, ByteBuffer books) {}
+  private record Copy(TwinMessage.Standing standing, BooksCopy books) {}
 
   private final int fingerprint;
   private final MoldReceiver receiver;
   private final TickNumberer numberer;
   private @Nullable Link twin;
   private @Nullable Copy copy;
+
+  /** The copy that is being written. It must be finished even if nobody waits for it any more. */
+  private @Nullable BooksCopy unwritten;
+
+  private boolean partWanted;
   private long tellAtNs;
 
   TwinService(int fingerprint, MoldReceiver receiver, TickNumberer numberer) {
@@ -32,11 +36,25 @@ final class TwinService implements LinkHandler, Agent {
   public long poll(long nowNs) {
     if (nowNs >= tellAtNs) {
       tellAtNs = nowNs + STANDING_GAP_NS;
-      if (twin != null && twin.backlogBytes() < PART_BYTES) {
+      if (twin != null && twin.backlogBytes() < BooksCopy.PART_BYTES) {
         TwinMessage.CODEC.send(twin, standing());
       }
     }
-    return tellAtNs;
+    if (partWanted && copy == null && unwritten == null && !numberer.isResuming()) {
+      copy = new Copy(standing(), numberer.copyBooks());
+      unwritten = copy.books;
+    }
+    if (unwritten != null && unwritten.advance()) {
+      unwritten = null;
+    }
+    if (partWanted && twin != null && copy != null && copy.books.hasPart()) {
+      partWanted = false;
+      TwinMessage.CODEC.send(
+          twin,
+          new TwinMessage.BooksPart(copy.standing, copy.books.totalBytes(), copy.books.takePart()));
+      copy = copy.books.isTaken() ? null : copy;
+    }
+    return unwritten == null ? tellAtNs : nowNs;
   }
 
   @Override
@@ -47,6 +65,7 @@ final class TwinService implements LinkHandler, Agent {
     twin = link;
     numberer.onTwinsVersion(link.dialersVersion());
     copy = null;
+    partWanted = false;
   }
 
   @Override
@@ -58,12 +77,7 @@ final class TwinService implements LinkHandler, Agent {
           link,
           new TwinMessage.Messages(kept ? receiver.repeat(ask.from(), ask.count()) : new byte[0]));
     } else if (message instanceof TwinMessage.AskBooks) {
-      Copy sent = copy != null ? copy : new Copy(standing(), ByteBuffer.wrap(numberer.saveBooks()));
-      byte[] part = new byte[Math.min(PART_BYTES, sent.books.remaining())];
-      sent.books.get(part);
-      TwinMessage.CODEC.send(
-          link, new TwinMessage.BooksPart(sent.standing, sent.books.limit(), part));
-      copy = sent.books.hasRemaining() ? sent : null;
+      partWanted = true;
     }
   }
 
@@ -71,6 +85,7 @@ final class TwinService implements LinkHandler, Agent {
   public void onClose(Link link) {
     twin = null;
     copy = null;
+    partWanted = false;
   }
 
   private TwinMessage.Standing standing() {

@@ -127,8 +127,8 @@ class NassauTest {
                         Site.NORTH,
                         0,
                         settings,
-                        1 << 14,
-                        FeedHandler.MOST_ORDERS));
+                        "",
+                        new FeedHandler.Sizes(1 << 14, FeedHandler.MOST_ORDERS)));
         var lane = start("north.log/0", own -> new Lane(own, List.of(HANDLER)))) {
       publish(ByteBuffer.wrap(file), access, requests, handler);
       await(() -> lane.ask(Lane::hasEcho));

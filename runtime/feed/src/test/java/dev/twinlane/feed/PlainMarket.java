@@ -91,6 +91,18 @@ final class PlainMarket {
     truths.put(timeNs, new Truth(sessionNs, sides, List.of(statuses)));
   }
 
+  /** Writes the messages of a snapshot. */
+  void writeAll(ItchWriter out) {
+    for (int symbol = 0; symbol < statuses.length; symbol++) {
+      if (statuses[symbol] != TradingStatus.UNKNOWN) {
+        out.tradingAction(SYMBOLS.get(symbol), "THPQ".charAt(statuses[symbol].ordinal() - 1));
+      }
+    }
+    for (Order one : orders) {
+      out.add(one.id, "BS".charAt(one.side % 2), one.size, SYMBOLS.get(one.side / 2), one.price);
+    }
+  }
+
   private void change(Order order, int kind) {
     if (kind < 50) {
       writer.cancel(order.id, take(order));

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ReferenceMarketTest {
   private static final List<String> NODES = List.of("north.log", "south.log");
 
-  private static final class Run {
+  static final class Run {
     final Rig rig;
     final PlainMarket market;
     final SplittableRandom random;
@@ -31,11 +31,16 @@ class ReferenceMarketTest {
     final Lane roaming;
 
     Run(int seed) {
-      rig = new Rig(seed, 0);
+      this(seed, false);
+    }
+
+    Run(int seed, boolean withGlimpse) {
+      rig = new Rig(seed, 0, withGlimpse, Rig.MOST_ORDERS);
       random = new SplittableRandom(seed);
       market = new PlainMarket(seed, rig.flow.writer);
       rig.stepNs = 4 * Rig.MS;
       rig.onStep = market::writeOne;
+      rig.glimpse.books = market::writeAll;
       roaming = rig.startRoamingLane();
       rig.open();
       rig.run(300);
@@ -102,6 +107,12 @@ class ReferenceMarketTest {
         .distinct();
   }
 
+  static IntStream seedsWithSnapshots() {
+    IntStream finders = IntStream.of(73, 95, 134, 145, 200, 305, 338, 344, 398, 458);
+    return IntStream.concat(IntStream.range(0, Integer.getInteger("feed.seeds", 10)), finders)
+        .distinct();
+  }
+
   @ParameterizedTest
   @MethodSource("seeds")
   void eachLaneHearsTheTruthOrAGap(int seed) {
@@ -109,6 +120,32 @@ class ReferenceMarketTest {
     for (int fault = 0; fault < 6; fault++) {
       run.strike();
     }
+    settleAndJudge(seed, run);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seedsWithSnapshots")
+  void withSnapshotsTheBooksAlsoEndWhole(int seed) {
+    Run run = new Run(seed, true);
+    run.rig.repeats = seed % 3 == 0;
+    for (int fault = 0; fault < 6; fault++) {
+      run.rig.glimpse.takesNs = run.random.nextLong(700 * Rig.MS);
+      run.rig.glimpse.accepts = run.random.nextInt(5) > 0;
+      run.lose(run.random.nextInt(3) == 0 ? 20 : 0);
+      run.strike();
+    }
+    run.rig.glimpse.accepts = true;
+    run.rig.world.network().healAll();
+    run.rig.repeats = true;
+    run.rig.run(6000);
+    settleAndJudge(seed, run);
+
+    for (Site site : Site.values()) {
+      assertThat(run.rig.status(site).wholeBooks()).isTrue();
+    }
+  }
+
+  private static void settleAndJudge(int seed, Run run) {
     run.rig.world.network().healAll();
     run.rig.repeats = true;
     run.rig.run(6000);

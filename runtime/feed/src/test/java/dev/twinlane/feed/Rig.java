@@ -1,6 +1,7 @@
 package dev.twinlane.feed;
 
 import dev.twinlane.fakes.FakeEndpoint;
+import dev.twinlane.fakes.FakeStreams;
 import dev.twinlane.fakes.World;
 import dev.twinlane.feed.book.ItchDecoder;
 import dev.twinlane.feed.book.ItchWriter;
@@ -49,6 +50,7 @@ final class Rig {
 
   final World world;
   final OrderFlow flow;
+  final Glimpse glimpse = new Glimpse(this);
   String session = "MONDAY    ";
   RecentMessages messages = new RecentMessages(1 << 17);
   List<Datagrams.Place> lines = ACCESS.lines();
@@ -76,11 +78,20 @@ final class Rig {
   }
 
   Rig(long seed, int perStep) {
+    this(seed, perStep, false, MOST_ORDERS);
+  }
+
+  Rig(long seed, int perStep, boolean withGlimpse, int mostOrders) {
     this.perStep = perStep;
     world = new World(seed);
     flow = new OrderFlow(seed, List.of("AAA", "OTHER", "BBB"), 60);
+    FeedSettings.Access access =
+        withGlimpse
+            ? new FeedSettings.Access(ACCESS.lines(), "eth0", List.of(SERVER), Glimpse.SETTINGS)
+            : ACCESS;
     FeedSettings settings =
-        new FeedSettings(ZoneOffset.UTC, List.of("AAA", "BBB"), List.of("AAA"), ACCESS, ACCESS);
+        new FeedSettings(ZoneOffset.UTC, List.of("AAA", "BBB"), List.of("AAA"), access, access);
+    FeedHandler.Sizes sizes = new FeedHandler.Sizes(2048, mostOrders);
     FakeEndpoint<Venue> exchange = world.start(Names.EXCHANGE, Venue::new);
     for (Site site : Site.values()) {
       String endpoint = TOPOLOGY.feedEndpoint(site);
@@ -88,7 +99,7 @@ final class Rig {
           site,
           world.start(
               endpoint,
-              own -> new FeedHandler(own, TOPOLOGY, site, 0, settings, 2048, MOST_ORDERS)));
+              own -> new FeedHandler(own, TOPOLOGY, site, 0, settings, Glimpse.PASSWORD, sizes)));
       // On a node of its own, so that it outlives its handler.
       lanes.put(
           site,
@@ -200,6 +211,7 @@ final class Rig {
       this.environment = environment;
       socket = environment.openDatagrams(SERVER, "", this::onRequest);
       calendar = new Calendar(environment, days);
+      FakeStreams.listen(environment, Glimpse.PORT, glimpse);
     }
 
     @Override

@@ -199,8 +199,14 @@ public final class Nodes {
 
   /** Makes a site's handler of an ITCH feed, at {@link Topology#feedEndpoint(Site, int)}. */
   public static Agent feedHandler(
-      Environment environment, Topology topology, Site site, int feed, FeedSettings settings) {
-    return new FeedHandler(environment, topology, site, feed, settings);
+      Environment environment,
+      Topology topology,
+      Site site,
+      int feed,
+      FeedSettings settings,
+      Passwords passwords) {
+    String password = passwords.of(settings.at(site).glimpse().login()).orElse("");
+    return new FeedHandler(environment, topology, site, feed, settings, password);
   }
 
   /** Makes the witness, at {@code witness}. */

@@ -71,6 +71,7 @@ public final class Json {
   private static final String PLAIN_FAILOVER = "plain failover";
   private static final String WHOLE_REPLACES = "whole replaces";
   private static final String NO_GATEWAY = "no gateway";
+  private static final String NO_GLIMPSE = "no glimpse";
   private static final String NO_FEED_HANDLER = "no feed handler";
 
   private static final JsonMapper MAPPER =
@@ -82,6 +83,7 @@ public final class Json {
           .addMixIn(Settings.class, AddedSettings.class)
           .addMixIn(Topology.class, AddedTopology.class)
           .addMixIn(ClusterConfig.class, AddedConfig.class)
+          .addMixIn(FeedSettings.Access.class, AddedAccess.class)
           .addMixIn(Instrument.class, AddedInstrument.class)
           .addMixIn(FixSettings.class, AddedFixSettings.class)
           .addMixIn(SessionRules.class, AddedSessionRules.class)
@@ -97,6 +99,7 @@ public final class Json {
                   .addValue(OWN_PRICES, "")
                   .addValue(PLAIN_FAILOVER, Failover.NONE)
                   .addValue(WHOLE_REPLACES, false)
+                  .addValue(NO_GLIMPSE, FeedSettings.Glimpse.NONE)
                   .addValue(NO_FEED_HANDLER, false)
                   .addValue(USUAL_PRICING, Pricing.USUAL)
                   .addValue(NO_LINEAGE, Lineage.NONE)
@@ -153,6 +156,13 @@ public final class Json {
     @JacksonInject(value = EMPTY_LIST, useInput = OptBoolean.TRUE)
     @JsonInclude(JsonInclude.Include.NON_EMPTY)
     List<FeedOrigin> origins();
+  }
+
+  /** Likewise. */
+  interface AddedAccess {
+    @JacksonInject(value = NO_GLIMPSE, useInput = OptBoolean.TRUE)
+    @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = Usual.class)
+    FeedSettings.Glimpse glimpse();
   }
 
   /** Likewise. A share is written as such a release would write it. */
@@ -213,6 +223,7 @@ public final class Json {
     public boolean equals(Object value) {
       return Pricing.USUAL.equals(value)
           || Lineage.NONE.equals(value)
+          || FeedSettings.Glimpse.NONE.equals(value)
           || Failover.NONE.equals(value)
           || value == FixVersion.FIX_4_4;
     }

@@ -1,9 +1,11 @@
 package dev.twinlane.server;
 
+import dev.twinlane.feed.mold.Soup;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.Passwords;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
+import dev.twinlane.io.Names;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,11 +13,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * The passwords of the venues' logins, as {@code LOGIN=password} lines in a log node's directory.
- * They stay out of {@code cluster.json}, which every node and user has. No error quotes a line.
+ * The passwords of the venues' and the feeds' logins, as {@code LOGIN=password} lines in a log
+ * node's directory. They stay out of {@code cluster.json}, which every node and user has. No error
+ * quotes a line.
  */
 public final class PasswordFile {
   static final String NAME = "venue-passwords";
@@ -26,7 +32,19 @@ public final class PasswordFile {
    * Reads the file if there is one, and finds the client certificates beside it, or throws {@link
    * BadInputException}.
    */
-  public static Passwords read(Path directory, List<FixSettings> venues) {
+  public static Passwords read(Path directory, ClusterConfig config, String node) {
+    Set<String> glimpseLogins =
+        IntStream.rangeClosed(0, config.topology().feeds().size())
+            .mapToObj(config::itch)
+            .flatMap(Optional::stream)
+            .flatMap(feed -> Stream.of(feed.north(), feed.south()))
+            .map(access -> access.glimpse().login())
+            .filter(login -> !login.isEmpty() && Names.isLogNode(node))
+            .collect(Collectors.toSet());
+    return read(directory, config.venuesOf(node), glimpseLogins);
+  }
+
+  static Passwords read(Path directory, List<FixSettings> venues, Set<String> glimpseLogins) {
     Map<String, String> identities = new HashMap<>();
     for (FixSettings venue : venues) {
       Path file = directory.resolve(certificateName(venue.name()));
@@ -37,7 +55,7 @@ public final class PasswordFile {
         identities.put(venue.name(), file.toString());
       }
     }
-    return new Secrets(passwords(directory, venues), identities);
+    return new Secrets(passwords(directory, venues, glimpseLogins), identities);
   }
 
   /** Returns the name of the file that holds the client certificate for a venue. */
@@ -57,9 +75,10 @@ public final class PasswordFile {
     }
   }
 
-  private static Passwords passwords(Path directory, List<FixSettings> venues) {
+  private static Passwords passwords(
+      Path directory, List<FixSettings> venues, Set<String> glimpseLogins) {
     Path file = directory.resolve(NAME);
-    if (venues.isEmpty() || Files.notExists(file)) {
+    if ((venues.isEmpty() && glimpseLogins.isEmpty()) || Files.notExists(file)) {
       return Passwords.NONE;
     }
     List<String> lines;
@@ -76,11 +95,22 @@ public final class PasswordFile {
       }
       String[] parts = line.split("\\s*=\\s*", 2);
       String place = file + ":" + (i + 1) + ": ";
-      if (venues.stream().noneMatch(one -> one.allLogins().contains(parts[0]))) {
-        String names = venues.stream().map(FixSettings::name).collect(Collectors.joining(" or "));
+      boolean glimpse = glimpseLogins.contains(parts[0]);
+      if (!glimpse && venues.stream().noneMatch(one -> one.allLogins().contains(parts[0]))) {
+        String names =
+            Stream.concat(
+                    venues.stream().map(FixSettings::name),
+                    glimpseLogins.stream().limit(1).map(any -> "GLIMPSE"))
+                .collect(Collectors.joining(" or "));
         throw new BadInputException(place + "a line starts with a login of " + names);
       } else if (parts.length < 2 || !parts[1].matches("[ -~]+")) {
         throw new BadInputException(place + "write LOGIN=password, in printable ASCII");
+      } else if (glimpse && parts[1].length() > Soup.MOST_PASSWORD_CHARACTERS) {
+        throw new BadInputException(
+            place
+                + "GLIMPSE takes passwords of up to "
+                + Soup.MOST_PASSWORD_CHARACTERS
+                + " characters");
       } else if (passwords.put(parts[0], parts[1]) != null) {
         throw new BadInputException(place + parts[0] + " is listed twice");
       }

@@ -74,7 +74,7 @@ final class RunningNode implements Closeable {
     config.checkRunnable(node);
     Identity identity = ClusterFiles.identity(clusterDirectory, config, node);
     recentFeed = Names.isLogNode(node) ? new RecentFeed(config.topology().settings()) : null;
-    passwords = PasswordFile.read(clusterDirectory, config.venuesOf(node));
+    passwords = PasswordFile.read(clusterDirectory, config, node);
     directories = new NodeDirectories(config, node);
     addresses = new AddressBook(clusterDirectory, config, node, identity, console);
     if (Names.workerOf(node) > 0) {
@@ -147,7 +147,7 @@ final class RunningNode implements Closeable {
     }
     FeedSettings itch = config.itch(feed).orElseThrow();
     FeedWarmup.run(environment, itch);
-    return Nodes.feedHandler(environment, config.topology(), site, feed, itch);
+    return Nodes.feedHandler(environment, config.topology(), site, feed, itch, passwords);
   }
 
   private Agent agent(Environment environment, int lane) {

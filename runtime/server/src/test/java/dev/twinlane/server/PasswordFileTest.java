@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -49,8 +50,15 @@ class PasswordFileTest {
         .hasMessageNotContaining("secret");
   }
 
-  private Passwords read(String text) throws IOException {
+  @Test
+  void aLoginToGlimpseHasAShortPassword() throws IOException {
+    assertThat(read("GLIMP1=0123456789", "GLIMP1").of("GLIMP1")).contains("0123456789");
+    assertThatThrownBy(() -> read("GLIMP1=0123456789x", "GLIMP1"))
+        .hasMessageEndingWith(":1: GLIMPSE takes passwords of up to 10 characters");
+  }
+
+  private Passwords read(String text, String... glimpseLogins) throws IOException {
     Files.writeString(directory.resolve(PasswordFile.NAME), text);
-    return PasswordFile.read(directory, List.of(VENUE));
+    return PasswordFile.read(directory, List.of(VENUE), Set.of(glimpseLogins));
   }
 }

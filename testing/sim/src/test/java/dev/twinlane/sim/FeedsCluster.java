@@ -73,7 +73,7 @@ final class FeedsCluster {
         public Agent handler(
             Environment env, Topology topology, Site site, TrueFeed feed, int number) {
           return Nodes.feedHandler(
-              env, topology, site, number, ItchPublisher.settings(feed, number));
+              env, topology, site, number, ItchPublisher.settings(feed, number), Passwords.NONE);
         }
       };
 

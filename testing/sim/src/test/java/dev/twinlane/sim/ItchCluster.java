@@ -12,6 +12,7 @@ import dev.twinlane.feed.book.ItchDecoder;
 import dev.twinlane.feed.book.ItchWriter;
 import dev.twinlane.feed.mold.MoldPacket;
 import dev.twinlane.feed.mold.RecentMessages;
+import dev.twinlane.gateway.Passwords;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Datagrams;
 import dev.twinlane.io.Environment;
@@ -80,7 +81,8 @@ final class ItchCluster {
         new FeedSettings(ZoneOffset.UTC, symbols, withDepth ? symbols : List.of(), access, access);
     for (Site site : Site.values()) {
       world.start(
-          topology.feedEndpoint(site), env -> Nodes.feedHandler(env, topology, site, 0, feed));
+          topology.feedEndpoint(site),
+          env -> Nodes.feedHandler(env, topology, site, 0, feed, Passwords.NONE));
     }
     // On a node that no story stops or cuts off.
     world.start("north.worker2/0", Publisher::new);

@@ -2,6 +2,7 @@ package dev.twinlane.admin.setup;
 
 import dev.twinlane.admin.toml.Section;
 import dev.twinlane.feed.FeedSettings;
+import dev.twinlane.feed.mold.Soup;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.io.Datagrams;
 import dev.twinlane.io.Site;
@@ -65,7 +66,9 @@ final class FeedTable {
   }
 
   private static FeedSettings.Access access(Section feed, Site site) {
-    Section table = feed.table(site.label()).allow("lines", "interface", "rerequest");
+    Section table =
+        feed.table(site.label())
+            .allow("lines", "interface", "interfaces", "rerequest", "glimpse", "glimpse_login");
     List<Datagrams.Place> lines = places(table, "lines");
     table.require(
         !lines.isEmpty(),
@@ -73,13 +76,50 @@ final class FeedTable {
         "the feed's ["
             + site.label()
             + "] table needs lines: the addresses at which lines A and B arrive");
-    String networkInterface = networkInterface(table, lines);
+    String networkInterface =
+        table.has("interfaces") ? interfaces(table, lines.size()) : networkInterface(table, lines);
     List<Datagrams.Place> servers = places(table, "rerequest");
     table.require(
         servers.stream().noneMatch(FeedTable::isGroup),
         "rerequest",
         "a re-request server cannot be a multicast group");
-    return new FeedSettings.Access(lines, networkInterface, servers);
+    return new FeedSettings.Access(lines, networkInterface, servers, glimpse(table));
+  }
+
+  private static String interfaces(Section table, int lines) {
+    List<String> names = table.texts("interfaces");
+    table.require(
+        names.size() == lines
+            && names.stream().allMatch(name -> name.matches("\\S+"))
+            && !table.has("interface"),
+        "interfaces",
+        "interfaces has a name for each of the lines, and takes the place of interface");
+    return String.join(" ", names);
+  }
+
+  private static FeedSettings.Glimpse glimpse(Section table) {
+    List<Datagrams.Place> servers = places(table, "glimpse");
+    table.require(
+        servers.stream().noneMatch(FeedTable::isGroup),
+        "glimpse",
+        "a GLIMPSE server cannot be a multicast group");
+    if (servers.isEmpty()) {
+      table.require(
+          !table.has("glimpse_login"),
+          "glimpse_login",
+          "glimpse_login needs glimpse: the addresses of the servers");
+      return FeedSettings.Glimpse.NONE;
+    }
+    table.require(
+        table.has("glimpse_login"),
+        "glimpse",
+        "glimpse needs glimpse_login: this site's user name");
+    String login = table.text("glimpse_login");
+    table.require(
+        login.matches("[!-~&&[^=#]]{1," + Soup.MOST_LOGIN_CHARACTERS + "}"),
+        "glimpse_login",
+        "glimpse_login has 1 to " + Soup.MOST_LOGIN_CHARACTERS + " letters or digits");
+    return new FeedSettings.Glimpse(servers, login);
   }
 
   /** Returns the interface on which to join those lines that are groups, or empty if none is. */

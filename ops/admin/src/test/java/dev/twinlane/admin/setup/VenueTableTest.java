@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.twinlane.admin.backup.CopiedSymbols;
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.admin.fleet.Spec;
+import dev.twinlane.feed.FeedSettings;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.LoginSettings;
 import dev.twinlane.gateway.Passwords;
@@ -280,11 +281,28 @@ class VenueTableTest {
           0.2:26400|0.1:26400|23: 233.252.0.1:26400 is listed twice
           192.0.2.7:26400|feed.example:1|24: "feed.example:1" is not an IPv4 address and a port
           192.0.2.1|233.252.0.9|24: a re-request server cannot be a multicast group
+          interface = "eth1"|interfaces = ["eth1"]|23: interfaces has a name for each of the lines
+          rerequest|glimpse|24: glimpse needs glimpse_login
+          rerequest|glimpse_login = "TOO.LONG", glimpse|24: glimpse_login has 1 to 6
           AAA|LONGER.THAN8|14: the symbol LONGER.THAN8 cannot be in an ITCH feed
           """)
   void mistakeInTheFeedIsRefusedAtItsLine(String right, String wrong, String error) {
     assertThatThrownBy(() -> apply((TOML + FEED).replace(right, wrong)))
         .hasMessageContaining(error);
+  }
+
+  @Test
+  void aSiteCanGainGlimpseAndAnInterfaceForEachLine() throws IOException {
+    apply(TOML + FEED);
+    String more =
+        "interfaces = [\"eth1\", \"eth2\"], glimpse = [\"192.0.2.3:9\"], glimpse_login = \"FIRM\"";
+    assertThat(Files.readString(directory.resolve("prod/cluster.json"))).doesNotContain("glimpse");
+    ClusterConfig config = apply(TOML + FEED.replace("interface = \"eth1\"", more)).config();
+
+    FeedSettings.Access north = config.feeds().get(0).north();
+    assertThat(north.lines()).map(north::interfaceOf).containsExactly("eth1", "eth2");
+    assertThat(north.glimpse().login()).isEqualTo("FIRM");
+    assertThat(ClusterFiles.read(directory.resolve("prod"))).isEqualTo(config);
   }
 
   private static final String TWO_FEEDS =

@@ -33,7 +33,7 @@ final class FeedCheck {
                 access ->
                     access
                         .lines()
-                        .forEach(line -> findings.add(line(line, access.networkInterface()))));
+                        .forEach(line -> findings.add(line(line, access.interfaceOf(line)))));
         OwnFeedSettings own = config.own(Topology.feedAt(endpoint)).orElse(null);
         if (own != null) {
           OwnFeedSettings.Access access = own.at(Names.siteOf(node).orElseThrow());

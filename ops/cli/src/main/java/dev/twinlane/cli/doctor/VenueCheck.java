@@ -38,7 +38,7 @@ final class VenueCheck implements ByteStream.Handler {
     List<Finding> findings = new ArrayList<>();
     Passwords secrets = Passwords.NONE;
     try {
-      secrets = PasswordFile.read(directory, config.venuesOf(node));
+      secrets = PasswordFile.read(directory, config, node);
     } catch (BadInputException e) {
       findings.add(Finding.fail(SUBJECT, String.valueOf(e.getMessage())));
     }

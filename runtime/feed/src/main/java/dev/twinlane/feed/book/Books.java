@@ -423,25 +423,24 @@ public final class Books {
     return orders.count() + (unseen == null ? 0 : unseen.strays());
   }
 
-  /**
-   * Returns the halts of the first {@code symbols} books, which hold all orders, and the orders.
-   */
-  public byte[] save(int symbols, boolean withOrders) {
-    int orderBytes =
-        orders.count() * LiveOrders.SAVED_BYTES + (unseen == null ? 0 : unseen.savedBytes());
-    ByteBuffer out = ByteBuffer.allocate(symbols + (withOrders ? orderBytes : 0));
+  /** Returns the halts of the first {@code symbols} books, which hold all orders. */
+  public byte[] saveHalts(int symbols) {
+    byte[] saved = new byte[symbols];
     for (int i = 0; i < symbols; i++) {
       int flags = (tops.get(i).statusUnknown ? STATUS_UNKNOWN : 0) | (unseen == null ? 0 : PARTIAL);
-      out.put((byte) (tops.get(i).halts | flags));
+      saved[i] = (byte) (tops.get(i).halts | flags);
     }
-    if (withOrders) {
-      orders.beginCopy(out);
-      orders.continueCopy(Integer.MAX_VALUE);
-      if (unseen != null) {
-        unseen.save(out);
-      }
+    return saved;
+  }
+
+  /** Begins a copy of those halts and the orders. */
+  public BooksCopy copy(int symbols) {
+    ByteBuffer head = ByteBuffer.allocate(symbols + (unseen == null ? 0 : unseen.savedBytes()));
+    head.put(saveHalts(symbols));
+    if (unseen != null) {
+      unseen.save(head);
     }
-    return out.array();
+    return new BooksCopy(head, orders);
   }
 
   /** Marks saved books as ones that show only what they can prove, and returns those. */
@@ -460,16 +459,19 @@ public final class Books {
     return saved;
   }
 
-  /** Takes what {@link #save} gave, into empty books that were made in the same order. */
-  public void restore(int symbols, byte[] saved) {
-    ByteBuffer in = ByteBuffer.wrap(saved);
+  /** Takes the start of a {@link #copy}, into empty books that were made in the same order. */
+  public void restoreHalts(int symbols, ByteBuffer in) {
+    unseen = symbols > 0 && (in.get(in.position()) & PARTIAL) != 0 ? new Unseen(symbols) : null;
     for (int i = 0; i < symbols; i++) {
       int flags = in.get();
       tops.get(i).halts = flags & ~(STATUS_UNKNOWN | PARTIAL);
       tops.get(i).statusUnknown = (flags & STATUS_UNKNOWN) != 0;
     }
-    unseen = symbols > 0 && (saved[0] & PARTIAL) != 0 ? new Unseen(symbols) : null;
-    while (in.hasRemaining()) {
+  }
+
+  /** Takes all the whole records of a copy that a buffer has. */
+  public void restoreOrders(ByteBuffer in) {
+    while (in.remaining() >= LiveOrders.SAVED_BYTES) {
       long id = in.getLong();
       int ladder = in.getInt();
       long price = Integer.toUnsignedLong(in.getInt());
@@ -477,10 +479,17 @@ public final class Books {
       if (unseen != null && ladder < 0) {
         unseen.restore(id, ladder, price, size);
       } else {
-        add(id, ladder, price, size);
+        enter(id, ladder, price, size);
       }
     }
-    listed.forEach(book -> publishBoth(book.number()));
+  }
+
+  /** Brings what is shown into line with restored orders. */
+  public void showAll() {
+    for (Book book : listed) {
+      top(book.number());
+      publishBoth(book.number());
+    }
   }
 
   private void publishBoth(int book) {

@@ -4,7 +4,6 @@ import static dev.twinlane.feed.book.OrderTable.SIZE;
 import static dev.twinlane.feed.book.OrderTable.TERMS;
 import static dev.twinlane.feed.book.OrderTable.WIDTH;
 
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +45,7 @@ final class LiveOrders {
   private long size;
 
   // The copy under way, and where its walk stands.
-  private @Nullable ByteBuffer copy;
+  private @Nullable BooksCopy copy;
   private long mark;
   private int uncopied;
   private int walkedTable;
@@ -178,11 +177,10 @@ final class LiveOrders {
   }
 
   /**
-   * Begins to write the orders as they are now: each one's ID, ladder, price and size, the last two
-   * in 32 bits as ITCH has them. An order that changes before its turn is written first. The last
-   * copy must be whole.
+   * Begins to write the orders as they are now. An order that changes before its turn is written
+   * first. The last copy must be whole.
    */
-  void beginCopy(ByteBuffer out) {
+  void beginCopy(BooksCopy out) {
     copy = out;
     mark ^= MARK;
     uncopied = count;
@@ -212,11 +210,8 @@ final class LiveOrders {
   private void copyOrder(long[] words, int slot) {
     words[slot + TERMS] ^= MARK;
     uncopied--;
-    Objects.requireNonNull(copy)
-        .putLong(words[slot])
-        .putInt(ladderIn(words[slot + TERMS]))
-        .putInt((int) priceIn(words[slot + TERMS]))
-        .putInt((int) words[slot + SIZE]);
+    long its = words[slot + TERMS];
+    Objects.requireNonNull(copy).add(words[slot], ladderIn(its), priceIn(its), words[slot + SIZE]);
   }
 
   private long[] wordsOf(int one) {

@@ -36,6 +36,11 @@ public final class Messages {
     return packet;
   }
 
+  /** Returns the first message's number in its session. */
+  public long firstNumber() {
+    return MoldPacket.number(packet) + first;
+  }
+
   public int count() {
     return end - first;
   }

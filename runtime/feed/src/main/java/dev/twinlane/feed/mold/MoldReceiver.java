@@ -48,6 +48,7 @@ public final class MoldReceiver {
   private String session = "";
   private byte[] sessionBytes = new byte[0];
   private long published = 1;
+  private boolean held;
   private boolean ended;
   private int beginnings;
 
@@ -89,6 +90,25 @@ public final class MoldReceiver {
     return !waiting.isEmpty() && waiting.firstKey() <= next();
   }
 
+  /** Returns whether most of what it has yet to pass on is here, and waits. */
+  public boolean hasMost() {
+    return lacking() < missing() / 2;
+  }
+
+  /** Returns whether it has no room for another packet to wait. */
+  public boolean isFull() {
+    return waitingBytes >= MOST_WAITING_BYTES;
+  }
+
+  public boolean isHeld() {
+    return held;
+  }
+
+  /** While it is held it passes nothing on, and keeps the latest packets for new books. */
+  public void hold(boolean nowHeld) {
+    held = nowHeld;
+  }
+
   /** Passes on what the round's allowance has left room for, and begins the next round. */
   public void endRound() {
     drain();
@@ -119,6 +139,7 @@ public final class MoldReceiver {
     }
     onPublished(number);
     recent.restartAt(number);
+    dropOutdated();
     drain();
   }
 
@@ -185,10 +206,13 @@ public final class MoldReceiver {
             ? ended || number >= next()
             : ended && number + count <= published;
     onPublished(number + count);
-    if (number <= next() && allowance > 0) {
+    if (number <= next() && allowance > 0 && !held) {
       deliver();
       drain();
-    } else if (count > 0 && waitingBytes < MOST_WAITING_BYTES) {
+    } else if (count > 0 && (held || !isFull())) {
+      if (isFull()) {
+        count(Objects.requireNonNull(waiting.pollFirstEntry()).getValue(), -1);
+      }
       byte[] copy = Arrays.copyOf(bytes, length);
       count(waiting.put(number, copy), -1);
       count(copy, 1);
@@ -225,6 +249,13 @@ public final class MoldReceiver {
     return Arrays.copyOf(packet.array(), packet.position());
   }
 
+  private void dropOutdated() {
+    Long straddling = waiting.floorKey(next());
+    while (straddling != null && waiting.firstKey() < straddling) {
+      count(Objects.requireNonNull(waiting.pollFirstEntry()).getValue(), -1);
+    }
+  }
+
   private boolean isWaiting(long number, int length) {
     byte[] known = waiting.get(number);
     return known != null && known.length >= length;
@@ -238,7 +269,7 @@ public final class MoldReceiver {
   }
 
   private void drain() {
-    while (allowance > 0 && hasBacklog()) {
+    while (allowance > 0 && !held && hasBacklog()) {
       byte[] bytes = Objects.requireNonNull(waiting.pollFirstEntry()).getValue();
       count(bytes, -1);
       messages.find(ByteBuffer.wrap(bytes));

@@ -38,6 +38,7 @@ final class ItchBooks {
 
     long bestId;
     long bestRank;
+    int bestSize;
 
     /** No deep order has a higher rank. */
     long deepRank = Long.MIN_VALUE;
@@ -49,6 +50,47 @@ final class ItchBooks {
       symbol = number / 2;
       sign = number % 2 == 0 ? 1 : -1;
       deep = new long[2 * places];
+    }
+  }
+
+  /** The orders that rested at one moment. Any thread may write them. */
+  final class Resting {
+    /** For each side, its places as {@link Side#deep} has them, and then its best order. */
+    private final long[][] places = new long[sides.length][];
+
+    private int side;
+    private int at;
+
+    Resting() {
+      for (int number = 0; number < sides.length; number++) {
+        Side one = sides[number];
+        places[number] = Arrays.copyOf(one.deep, one.deep.length + 2);
+        places[number][one.deep.length] = one.bestId;
+        places[number][one.deep.length + 1] =
+            (one.sign * one.bestRank) << Integer.SIZE | Integer.toUnsignedLong(one.bestSize);
+      }
+    }
+
+    /**
+     * Writes the message that adds the next place's order, if any. Returns false after the last.
+     */
+    boolean writeNext(ItchWriter out) {
+      if (side == places.length) {
+        return false;
+      }
+      long terms = places[side][at + 1];
+      if (places[side][at] != 0) {
+        out.locate = side / 2 + 1;
+        out.add(
+            places[side][at],
+            side % 2 == 0 ? 'B' : 'S',
+            (int) terms,
+            symbols[side / 2],
+            (int) (terms >>> Integer.SIZE));
+      }
+      at = at + 2 == places[side].length ? 0 : at + 2;
+      side += at == 0 ? 1 : 0;
+      return true;
     }
   }
 
@@ -80,6 +122,7 @@ final class ItchBooks {
     boolean empty = price == 0 || size == 0;
     side.bestRank = empty ? Long.MIN_VALUE : side.sign * price;
     int moved = side.deepRank >= side.bestRank ? clearWay(side) : 0;
+    side.bestSize = size;
     side.bestId = write(side, formerId, empty ? 0 : price, size);
     return moved;
   }

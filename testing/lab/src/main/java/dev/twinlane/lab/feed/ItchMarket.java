@@ -103,6 +103,11 @@ final class ItchMarket {
     return false;
   }
 
+  /** Returns the books after the last message written, which may not have left yet. */
+  GlimpseServer.Snapshot snapshot() {
+    return new GlimpseServer.Snapshot(books.new Resting(), ring.nextMessage());
+  }
+
   private void write(long word, int size) {
     int side = BookPlan.sideOf(word);
     if (Ticks.kind(word) == TickKind.TRADE) {

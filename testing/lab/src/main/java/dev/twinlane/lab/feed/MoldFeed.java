@@ -5,6 +5,7 @@ import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.feed.FeedSettings;
 import dev.twinlane.host.Affinity;
 import dev.twinlane.host.Spinner;
+import dev.twinlane.io.Datagrams;
 import dev.twinlane.io.Site;
 import dev.twinlane.lab.faults.Timeline;
 import dev.twinlane.lab.scenario.FeedBooks;
@@ -23,10 +24,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Publishes the exchange's ticks of one feed's symbols as ITCH over MoldUDP64, on threads of the
@@ -58,6 +62,11 @@ public final class MoldFeed implements AutoCloseable {
   private final Function<PacketRing, ItchMarket> newMarket;
   private final PacketRing ring;
   private final ItchMarket market;
+
+  /** Guards {@link #market}. It is fair, so that a busy writer lets a snapshot be taken. */
+  private final Lock marketLock = new ReentrantLock(true);
+
+  private final List<GlimpseServer> glimpseServers = new ArrayList<>();
   private final long durationNs;
   private final BitSet writersCore;
   private final Consumer<String> onFailure;
@@ -91,6 +100,11 @@ public final class MoldFeed implements AutoCloseable {
       sites.put(site, way);
       lines.addAll(way.lines);
       start("feed-requests", () -> answerRequests(way));
+      for (Datagrams.Place place : settings.at(site).glimpse().servers()) {
+        GlimpseServer server = new GlimpseServer(place, () -> locked(market::snapshot));
+        glimpseServers.add(server);
+        start("feed-glimpse", () -> serveSnapshots(server));
+      }
     }
     startLines(Math.min(load.lineThreads(), lines.size()), ownCores.lines);
   }
@@ -103,7 +117,7 @@ public final class MoldFeed implements AutoCloseable {
     warmUp();
     long dueNs = System.nanoTime();
     long wallClockAheadNs = ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now()) - dueNs;
-    while (market.fillBooks(dueNs + wallClockAheadNs, dueNs)) {
+    while (fillBooks(dueNs + wallClockAheadNs, dueNs)) {
       dueNs = Math.max(dueNs + ItchMarket.TURN_NS, System.nanoTime());
     }
     return ring.nextMessage();
@@ -138,6 +152,20 @@ public final class MoldFeed implements AutoCloseable {
   public void close() {
     running = false;
     sites.values().forEach(MoldSite::close);
+    glimpseServers.forEach(GlimpseServer::close);
+  }
+
+  private boolean fillBooks(long timeNs, long dueNs) {
+    return locked(() -> market.fillBooks(timeNs, dueNs));
+  }
+
+  private <T> T locked(Supplier<T> work) {
+    marketLock.lock();
+    try {
+      return work.get();
+    } finally {
+      marketLock.unlock();
+    }
   }
 
   private static BitSet numbersOf(List<String> some, List<String> all) {
@@ -200,7 +228,7 @@ public final class MoldFeed implements AutoCloseable {
       for (MoldLine line : lines) {
         unsent = Math.min(unsent, line.nextPacket());
       }
-      if (!ring.hasRoom(unsent) || !market.tell(beforeNs, openNs, timeline)) {
+      if (!ring.hasRoom(unsent) || !locked(() -> market.tell(beforeNs, openNs, timeline))) {
         LockSupport.parkNanos(WRITE_EVERY_NS);
       }
     }
@@ -221,6 +249,12 @@ public final class MoldFeed implements AutoCloseable {
       } else if (waitNs > 0) {
         spinner.idle();
       }
+    }
+  }
+
+  private void serveSnapshots(GlimpseServer server) throws IOException {
+    while (running) {
+      server.serveOneCaller();
     }
   }
 

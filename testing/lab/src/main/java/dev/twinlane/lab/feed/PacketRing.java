@@ -12,7 +12,7 @@ final class PacketRing {
   /** With the headers of IP and UDP, and some slack for a tunnel, it fits an ordinary frame. */
   static final int PACKET_BYTES = 1400;
 
-  private static final String SESSION = "LAB       ";
+  static final String SESSION = "LAB       ";
   private static final int MOST_PACKETS = 1 << 20;
 
   private final ByteBuffer bytes;

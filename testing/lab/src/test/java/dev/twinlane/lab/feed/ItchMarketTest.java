@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.feed.book.Books;
 import dev.twinlane.feed.book.ItchDecoder;
+import dev.twinlane.feed.book.ItchWriter;
 import dev.twinlane.feed.book.TickSink;
 import dev.twinlane.feed.mold.MoldPacket;
 import dev.twinlane.lab.faults.Timeline;
@@ -20,9 +21,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,6 +88,34 @@ class ItchMarketTest {
     reader.play();
 
     assertThat(reader.ticks).hasSizeGreaterThan(2000).isEqualTo(changes(market, own));
+  }
+
+  @Test
+  void aSnapshotHasTheOrdersThatTheMessagesHaveLeft() {
+    Market market = Market.load(MarketConfig.steady(50, 1000), 1, DAY_NS);
+    BitSet own = new BitSet();
+    own.set(0, 50);
+    Reader reader = new Reader(market, new BookPlan(market, DAY_NS, 5000), own, 0.5);
+    reader.play();
+
+    GlimpseServer.Snapshot snapshot = reader.feed.snapshot();
+    Books books = new Books(reader);
+    ItchDecoder decoder = new ItchDecoder(books, false, timeNs -> 0);
+    ItchWriter writer = new ItchWriter();
+    while (snapshot.orders().writeNext(writer)) {
+      writer.drainTo((from, offset, length) -> decoder.decode(from, offset + 2, length - 2));
+    }
+
+    assertThat(snapshot.nextMessage()).isEqualTo(reader.next);
+    assertThat(books.liveOrders()).isEqualTo(5000);
+    assertThat(quotesOf(books)).isEqualTo(quotesOf(reader.books));
+  }
+
+  private static Set<List<Object>> quotesOf(Books books) {
+    Set<List<Object>> quotes = new HashSet<>();
+    books.forEachQuote(
+        (symbol, kind, price, size) -> quotes.add(List.of(symbol, kind, price, size)));
+    return quotes;
   }
 
   /** Returns the trades of some symbols, and the quotes that differ from the one before. */
