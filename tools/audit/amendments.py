@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from . import logins
-from .faults import ALLOWANCE_S, SLOWNESSES, merged, phases
+from .faults import ALLOWANCE_S, SITES, SLOWNESSES, merged, phases
 from .record import Record, Row, once, seconds
 from .starvation import Starvation
 
@@ -19,6 +19,8 @@ REACTION_S = 1.0
 FIRST_RETRY_S, LAST_RETRY_S = 0.5, 8.0
 # It rejects a change that holds up others for this long, or for half of the time that one has left.
 STUCK_S = 0.2
+# It calls a login lost once its holder has been silent for twice this.
+LOST_S = 0.05
 
 
 class State(NamedTuple):
@@ -115,11 +117,22 @@ def rejected_cancels_are_made_up_for(record: Record) -> Iterator[str]:
 def only_stuck_replaces_are_rejected(record: Record) -> Iterator[str]:
     for intent, following in _rejected_unsent(record, "replace"):
         rejected = _rejected_by(record, following)
-        if following and rejected < _ended(_states(record)[record.roots[intent["order_id"]]]):
+        order = record.roots[intent["order_id"]]
+        if following and rejected < _ended(_states(record)[order]):
             limit = seconds(intent["max_age_ns"] or 0)
             waited = rejected - seconds(intent["cause_time_ns"])
-            if not limit or waited < min(STUCK_S, limit / 2) - ALLOWANCE_S:
+            early = waited < min(STUCK_S, limit / 2) - ALLOWANCE_S
+            if not limit or (early and not _was_lost(record, record.login(order), rejected)):
                 yield f"{intent['order_id']} was rejected unsent, while its order rested"
+
+
+def _was_lost(record: Record, login: str, time: float) -> bool:
+    """A change to an order on a lost login is rejected at once."""
+    spans = [(t.start, t.end) for t in logins.troubles(record) if t.login == login]
+    if any(start < time < end + STUCK_S for start, end in [*spans, *logins.closures(record)]):
+        return True
+    starvation = Starvation(record)
+    return any(starvation.of(record.gateway(site), time - STUCK_S, time) > LOST_S for site in SITES)
 
 
 def replaces_name_the_exact_total(record: Record) -> Iterator[str]:

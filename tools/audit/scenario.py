@@ -61,7 +61,7 @@ class Scenario:
     def with_drawn_offers(self) -> Scenario:
         """Its seed decides what the FIX venue offers against a silent site."""
         rng = random.Random(f"offers {self.seed}")
-        offers = {"takeover": rng.choice(["busy", "evicts"])}
+        offers = {"takeover": rng.choice(["busy", "evicts"]), "cross_cancel": rng.random() < 0.5}
         return replace(self, tables={**self.tables, "exchange": {**self.tables["exchange"], **offers}})
 
     def with_surprises(self) -> Scenario:

@@ -67,6 +67,14 @@ class AmendmentsTest(unittest.TestCase):
             find(record.exchange, "a11")["time_ns"] = str(int(following * SECOND))
             self.assertEqual(breach, any(amendments.only_stuck_replaces_are_rejected(record)))
 
+    def test_a_replace_is_rejected_at_once_only_if_its_own_login_is_lost(self) -> None:
+        for node, breach in (("north.log", False), ("south.worker1", True)):
+            record = rejected(changed("replace", faults=(Fault("pause", node, 4.8, 6),)))
+            record.writes = [Write(0.5, 0.5, "north.log", "1", "a1")]
+            find(record.intents, "a10")["max_age_ns"] = str(SECOND)
+            find(record.exchange, "a11")["time_ns"] = str(int(5.01 * SECOND))
+            self.assertEqual(breach, any(amendments.only_stuck_replaces_are_rejected(record)))
+
     def test_a_total_leaves_out_just_the_fills_on_their_way(self) -> None:
         self.assertEqual("", replaced(140, 100, (4.9, 40, 60)))
         self.assertEqual("", replaced(100, 60, (4.9, 40, 60)))

@@ -105,6 +105,7 @@ final class Rig {
             .with(orders);
     venue = world.start(VENUE, FakeFixVenue::new);
     venue.agent().evicts = rules.failover().evicts();
+    venue.agent().market.crossCancel = rules.failover().crossCancel();
     others = more.stream().map(one -> world.start(one.host(), FakeFixVenue::new)).toList();
     venues = Stream.concat(Stream.of(settings.with(rules)), more.stream()).toList();
     world.start(Names.WITNESS, env -> new Witness(env, config));

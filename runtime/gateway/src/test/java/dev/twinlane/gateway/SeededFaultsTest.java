@@ -69,8 +69,8 @@ class SeededFaultsTest {
 
   @ParameterizedTest
   @MethodSource("fewerSeeds")
-  void theyHoldAtAVenueThatEvicts(long seed) {
-    Trial trial = new Trial(seed, SessionRules.NONE.with(new Failover(true, false, false)));
+  void theyHoldAtAVenueThatHelpsWithASilentSite(long seed) {
+    Trial trial = new Trial(seed, SessionRules.NONE.with(new Failover(seed % 10 == 0, true, false)));
     trial.play();
     trial.settle();
     trial.judge();

@@ -75,7 +75,7 @@ public record FixPlan(
         dice.oneIn(4) ? (int) dice.anyScale(100, 400) : 0,
         quirks,
         Plan.SYMBOLS,
-        new Failover(dice.oneIn(2), false, false));
+        new Failover(dice.oneIn(2), dice.oneIn(2), false));
   }
 
   /**

@@ -58,6 +58,7 @@ final class FixVenueNode {
     store = world.start("store" + settings.number(), Store::new).agent().environment;
     venue = new FakeFixVenue(store);
     venue.oneLineOnly = plan.oneLineOnly();
+    venue.market.crossCancel = plan.failover().crossCancel();
     venue.evicts = plan.failover().evicts();
     venue.market.sessionRejectRatio = plan.sessionRejectRatio();
     venue.market.rejectRatio = market.rejectRatio();

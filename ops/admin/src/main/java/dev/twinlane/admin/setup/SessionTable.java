@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 final class SessionTable {
   static final String KEYS =
       "messages_per_second,logon_tags,header_tags,calendar,full_book,"
-          + "version,logon_gap,forgets_session_messages,reset_on_logon,prices_from,takeover";
+          + "version,logon_gap,forgets_session_messages,reset_on_logon,prices_from,takeover,cross_cancel";
 
   private static final String CALENDAR_KEYS =
       "zone,days,open,close,holidays,early_closes,until,logon_before,logout_after,reset,reset_days,reset_flag";
@@ -58,7 +58,7 @@ final class SessionTable {
     boolean evicts =
         venue.has("takeover")
             && venue.choice("takeover", List.of("busy", "evicts")).equals("evicts");
-    return new Failover(evicts, false, false);
+    return new Failover(evicts, venue.flag("cross_cancel", false), false);
   }
 
   private static FixVersion version(Section venue) {

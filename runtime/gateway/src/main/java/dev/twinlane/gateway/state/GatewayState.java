@@ -352,6 +352,7 @@ public final class GatewayState {
     for (Login login : loginsAt(number)) {
       login.listed = venue.logins().contains(login.name());
       login.throttle.setRate(venue.rate());
+      login.detour.allowed = venue.crossCancel();
     }
   }
 

@@ -34,7 +34,7 @@ public sealed interface Input {
   record Join(long generation, Versions versions, List<Venue> venues) implements Input {
     /** {@code version} is that of the log, or 0 if nobody has joined it yet. */
     public static Join of(long generation, int version, List<FixSettings> settings) {
-      boolean mayBorrow = version == 0 || version >= 5;
+      boolean isAtLeast5 = version == 0 || version >= 5;
       return new Join(
           generation,
           Versions.OWN,
@@ -45,7 +45,8 @@ public sealed interface Input {
                           one.name(),
                           one.logins(),
                           one.session().rate(),
-                          mayBorrow && one.dataLogins().isEmpty()))
+                          isAtLeast5 && one.dataLogins().isEmpty(),
+ isAtLeast5 && one.session().failover().crossCancel()))
               .toList());
     }
 
@@ -56,9 +57,9 @@ public sealed interface Input {
      * @param rate see {@link SessionRules#rate}
      */
     public record Venue(
-        String name, List<String> logins, int rate, @Since(8) boolean borrowsPrices) {
+        String name, List<String> logins, int rate, @Since(8) boolean borrowsPrices, @Since(8) boolean crossCancel) {
       public Venue(String name, List<String> logins, int rate) {
-        this(name, logins, rate, false);
+        this(name, logins, rate, false, false);
       }
     }
   }

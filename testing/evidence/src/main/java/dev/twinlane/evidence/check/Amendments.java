@@ -1,5 +1,6 @@
 package dev.twinlane.evidence.check;
 
+import dev.twinlane.evidence.Span;
 import dev.twinlane.evidence.Arrival;
 import dev.twinlane.evidence.Fault;
 import dev.twinlane.evidence.Listings;
@@ -126,7 +127,9 @@ public final class Amendments {
   private String ofRejectedReplace(Replayed.Intent intent, long rejectedNs) {
     long stuckNs = Math.min(STUCK_NS, intent.maxAgeNs() / 2) - Holds.ALLOWANCE_NS;
     boolean stuck =
-        intent.maxAgeNs() != Order.NEVER_EXPIRES && rejectedNs - intent.causeTimeNs() >= stuckNs;
+        intent.maxAgeNs() != Order.NEVER_EXPIRES
+            && (rejectedNs - intent.causeTimeNs() >= stuckNs
+                || reactions.mayHaveLostALogin(new Span(intent.causeTimeNs() - STUCK_NS, rejectedNs)));
     return stuck || rejectedNs == reactions.closeNs()
         ? ""
         : "was rejected unsent, while its order rested";

@@ -14,16 +14,21 @@ import java.util.stream.LongStream;
 public final class Reactions {
   private static final long LIMIT_NS = 1_000_000_000;
 
+  /** The gateway calls a login lost once its holder has been silent for twice this. */
+  private static final long LOST_NS = 50_000_000;
+
   /** A request and its answer each cross a slow part twice. */
   private static final int CROSSINGS = 4;
 
   private final Conditions run;
   private final Optional<HealthLog> health;
+  private final Takeovers takeovers;
   private final List<Span> upsets;
 
   public Reactions(Conditions run, Optional<HealthLog> health, Takeovers takeovers) {
     this.run = run;
     this.health = health;
+    this.takeovers = takeovers;
     List<Span> spans = new ArrayList<>(takeovers.all());
     run.faults().stream()
         .flatMapToLong(fault -> LongStream.of(fault.startNs(), fault.endNs()))
@@ -34,6 +39,11 @@ public final class Reactions {
 
   long closeNs() {
     return run.durationNs();
+  }
+
+  /** Returns whether a fault, or a wait for a core, may have left a login unserved in a span. */
+  boolean mayHaveLostALogin(Span span) {
+    return takeovers.lostALogin(span) || starvedNs(span) > LOST_NS;
   }
 
   /** Returns whether it took too long over something that it had to do a pause after a time. */

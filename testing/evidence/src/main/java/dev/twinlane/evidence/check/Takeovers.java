@@ -48,6 +48,9 @@ public final class Takeovers implements Arrivals.Listener {
   private final List<Span> closures = new ArrayList<>();
   private final List<Trouble> troubles = new ArrayList<>();
 
+  /** The times in which a login had no holder that could serve it, however long they were. */
+  private final List<Span> losses = new ArrayList<>();
+
   /** A run at the simulated exchange has none. */
   public Takeovers(Path directory, Conditions run, MajorityReach reach, VenueOrders orders)
       throws IOException {
@@ -82,6 +85,10 @@ public final class Takeovers implements Arrivals.Listener {
 
   List<Span> all() {
     return Stream.concat(closures.stream(), troubles.stream().map(Trouble::span)).toList();
+  }
+
+  boolean lostALogin(Span span) {
+    return Stream.concat(closures.stream(), losses.stream()).anyMatch(span::overlaps);
   }
 
   /** Call it once all arrivals are heard. */
@@ -121,6 +128,11 @@ public final class Takeovers implements Arrivals.Listener {
           logons.isQuiet(login, longest)
               ? Math.min(fault.endNs(), longest.toNs()) + 2 * fault.addNs()
               : logons.backNs(login, startNs);
+      long servedNs = logons.backNs(login, startNs);
+      if (fault.endNs() != Fault.NEVER && logons.isQuiet(login, new Span(startNs, fault.endNs() + TAKEOVER_NS))) {
+        servedNs = fault.endNs() + 2 * fault.addNs();
+      }
+      losses.add(new Span(startNs, Math.min(servedNs, Fault.NEVER - REPLAY_NS) + REPLAY_NS));
       endNs = Math.max(endNs, Math.min(longest.toNs() - REPLAY_NS, backNs) + REPLAY_NS);
     }
     // Late ticks make every strategy late.

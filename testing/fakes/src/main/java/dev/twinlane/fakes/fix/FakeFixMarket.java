@@ -44,6 +44,9 @@ public final class FakeFixMarket {
   /** While it is above 0, requests are consumed and their answers wait. */
   public int holds;
 
+  /** Whether it takes a cancel from another login than the order's, by its OrderID. */
+  public boolean crossCancel;
+
   public long longestDelayNs = 1;
   public double rejectRatio;
   public double sessionRejectRatio;
@@ -85,7 +88,7 @@ public final class FakeFixMarket {
     this.environment = environment;
     random = environment.random();
     quirks = new Quirks(random);
-    reports = new FakeFixReports(environment, quirks);
+    reports = new FakeFixReports(environment, quirks, () -> crossCancel);
   }
 
   /** Returns the order of a request that it has consumed. */
@@ -133,7 +136,7 @@ public final class FakeFixMarket {
           message.get(11),
           message.type().equals("D")
               ? new FakeFixOrder(session, message, ++orderNumbers)
-              : orders.get(message.get(41)));
+              : meantBy(session, message));
     }
     if (message.isOrder() && random.nextDouble() < sessionRejectRatio) {
       sessionRejected.add(message.get(11));
@@ -142,6 +145,14 @@ public final class FakeFixMarket {
       long delayNs = random.nextInt(8) == 0 ? random.nextLong(longestDelayNs) : 0;
       due.add(new Due(environment.nowNs() + delayNs, session, message));
     }
+  }
+
+  /** A cross cancel may name a replace that has yet to arrive. */
+  private @Nullable FakeFixOrder meantBy(FakeFixSession session, FakeFixMessage change) {
+    FakeFixOrder named = orders.get(change.get(41));
+    return named != null || !crossCancel
+        ? named
+        : resting().filter(order -> isCrossCancel(session, order, change)).findAny().orElse(null);
   }
 
   void poll(long nowNs) {
@@ -221,6 +232,9 @@ public final class FakeFixMarket {
     FakeFixOrder order = orders.get(request.get(11));
     if (order != null && request.type().equals("D")) {
       place(order, refused);
+    } else if (order != null && isCrossCancel(session, order, request) && takes(order, request)) {
+      end(order, "4", "");
+      reports.tellCrossCancelled(session, order, request);
     } else if (order != null
         && !refused
         && isNext(session, order, request)
@@ -230,6 +244,14 @@ public final class FakeFixMarket {
       String ids = "11=" + request.get(11) + "|41=" + request.get(41);
       refuse(session, request, "9", ids + "|" + whyUnchanged(order));
     }
+  }
+
+  private boolean isCrossCancel(FakeFixSession session, FakeFixOrder order, FakeFixMessage request) {
+    return crossCancel
+        && order.session != session
+        && request.type().equals("F")
+        && request.get(37).equals("O" + order.number)
+        && order.pending.isEmpty();
   }
 
   private boolean takes(FakeFixOrder order, FakeFixMessage change) {

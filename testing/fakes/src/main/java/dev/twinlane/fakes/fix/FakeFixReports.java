@@ -1,5 +1,6 @@
 package dev.twinlane.fakes.fix;
 
+import java.util.function.BooleanSupplier;
 import dev.twinlane.io.Environment;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -16,9 +17,11 @@ final class FakeFixReports {
 
   private final Environment environment;
   private final Quirks quirks;
+  private final BooleanSupplier namesOrders;
   private long executions;
 
-  FakeFixReports(Environment environment, Quirks quirks) {
+  FakeFixReports(Environment environment, Quirks quirks, BooleanSupplier namesOrders) {
+    this.namesOrders = namesOrders;
     this.environment = environment;
     this.quirks = quirks;
   }
@@ -58,6 +61,11 @@ final class FakeFixReports {
     order.session.send("8", state + "39=" + order.pending + "|" + original);
   }
 
+  void tellCrossCancelled(FakeFixSession asker, FakeFixOrder order, FakeFixMessage request) {
+    String state = state(order, request.get(11), nextId(order), "4");
+    asker.send("8", state + "39=4|41=" + request.get(41) + "|");
+  }
+
   void tellStatus(FakeFixSession session, FakeFixOrder order, String askedId) {
     session.send("8", state(order, askedId, "0", "I") + "39=" + order.status() + "|");
   }
@@ -74,7 +82,7 @@ final class FakeFixReports {
         "11=%s|17=%s|150=%s|14=%d|151=%d|"
             .formatted(id, execId, execType, order.done, order.leaves());
     String terms = "55=" + order.first.get(55) + "|54=" + order.first.get(54) + "|";
-    if (quirks.any()) {
+    if (quirks.any() || namesOrders.getAsBoolean()) {
       return state + terms + "37=O" + order.number + "|";
     }
     return execType.equals("G") || execType.equals("H") ? state + terms : state;

@@ -46,6 +46,10 @@ public final class FixCheck {
   private final LogFacts facts;
   private final WriteCheck writes;
   private final DutyCheck duties;
+
+  /** Whether the gateway cancels an order whose lost login keeps it from being replaced. */
+  private final boolean crossCancel;
+
   private final int cancelAllTag = VenueMessage.CODEC.tagOf(VenueMessage.CancelAll.class);
   private final List<VenueMessage.CancelAll> massCancels = new ArrayList<>();
 
@@ -57,6 +61,7 @@ public final class FixCheck {
     this.events = events;
     this.orders = orders;
     this.facts = facts;
+    crossCancel = plan != null && plan.failover().crossCancel();
     writes = new WriteCheck(world, plan == null ? 0 : plan.rate());
     duties = new DutyCheck(plan == null ? 0 : plan.longestThrottledNs());
   }
@@ -138,7 +143,7 @@ public final class FixCheck {
         || ending.contains(order)
         || facts.days.isClosing(root.causeTimeNs)
         || massCancels.stream().anyMatch(all -> takes(all, root))
-        || orders.hasCancelOf(root);
+        || orders.hasCancelOf(root, crossCancel);
   }
 
   private static boolean takes(VenueMessage.CancelAll all, Order root) {

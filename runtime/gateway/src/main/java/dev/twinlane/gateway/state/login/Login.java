@@ -33,6 +33,7 @@ public final class Login {
   public final OpenRequests requests;
   public final Hearing hearing;
   public final Standing standing;
+  public final Detour detour;
   public final Throttle throttle;
   public final OwnShare ownShare;
   private final int venue;
@@ -138,7 +139,8 @@ public final class Login {
       @Since(2) boolean loggedOut,
       @Since(8) Optional<KeptNumbers> kept,
       @Since(8) long reviewedNumber,
-      @Since(8) Optional<Standing.Saved> standing) {}
+      @Since(8) Optional<Standing.Saved> standing,
+      @Since(8) Optional<Detour.Saved> detour) {}
 
   public Login(int venue, String name, Effects effects, IntSupplier version) {
 
@@ -149,6 +151,7 @@ public final class Login {
     requests = new OpenRequests(this, version);
     hearing = new Hearing(this);
     standing = new Standing(this, Optional.empty());
+    detour = new Detour(Optional.empty());
     throttle = new Throttle(version);
     ownShare = new OwnShare(Optional.empty(), version);
   }
@@ -159,6 +162,7 @@ public final class Login {
     requests = new OpenRequests(this, version);
     hearing = new Hearing(this);
     standing = new Standing(this, saved.standing);
+    detour = new Detour(saved.detour);
     venue = saved.venue;
     holding = saved.holding;
     listed = saved.listed;
@@ -230,7 +234,8 @@ public final class Login {
         loggedOut,
         kept,
         requests.reviewedNumber,
-        standing.saved());
+        standing.saved(),
+        detour.saved());
   }
 
   public String name() {

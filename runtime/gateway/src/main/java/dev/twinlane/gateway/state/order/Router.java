@@ -49,6 +49,8 @@ public class Router {
           .thenComparingInt(one -> one.account.strategy)
           .thenComparingInt(one -> one.venue);
 
+  public final CrossCancels crossCancels;
+
   protected final GatewayState state;
   protected final Book book;
   private final Effects effects;
@@ -64,6 +66,7 @@ public class Router {
     this.ownCancels = ownCancels;
     this.effects = effects;
     stuck = new StuckChanges(state);
+    crossCancels = new CrossCancels(state, book, this);
     routes = new Routes(state, this, stuck);
     book.accounts().stream().filter(Account::waits).forEach(this::noteThatItWaits);
     turns = book.tracks().mapToLong(one -> one.turn).max().orElse(0);
@@ -259,6 +262,7 @@ public class Router {
   public void onPulse() {
     book.movedSincePulse = 0;
     book.sweeps.onPulse(this);
+    crossCancels.onPulse();
   }
 
   /** Gives each queue that waits one intent's turn at a time, the urgent ones first. */
@@ -372,7 +376,7 @@ public class Router {
     if (order != null && watchesForStuckChanges()) {
       StuckChanges.Obstacle obstacle = stuck.toStepAsideFor(track, intent, order);
       if (obstacle != null) {
-        boolean ends = intent.kind == Order.Kind.CANCEL;
+        boolean ends = intent.kind == Order.Kind.CANCEL || obstacle == StuckChanges.Obstacle.LOGIN_LOST;
         if (ends && order.vanishedNs == 0) {
           doom(order);
         }
@@ -415,6 +419,7 @@ public class Router {
   protected void onSent(LiveOrder order, Order intent) {
     order.cancelsSent += intent.kind == Order.Kind.CANCEL ? 1 : 0;
     takeTurn(order);
+    crossCancels.consider(order);
   }
 
   protected final void takeTurn(LiveOrder order) {
@@ -519,6 +524,7 @@ public class Router {
   }
 
   private void askIfDue(LiveOrder order) {
+    crossCancels.consider(order);
     if (book.noteIfDue(order)) {
       sendOwnRequests(order.login);
     }

@@ -29,6 +29,8 @@ final class StuckChanges {
     PENDING_ELSEWHERE("an earlier request on another login is unanswered"),
     UNSIZED("it is not yet known how the venue counts an order's fills"),
     LOGIN_DOWN("the order's login is down"),
+    /** Another login can cancel the order, which then rests at no price that is out of date. */
+    LOGIN_LOST("the order's login is lost"),
     LOGIN_LEFT("its strategy has left the order's login");
 
     private final String words;
@@ -68,7 +70,9 @@ final class StuckChanges {
     // A lost login has used up the patience of every change that is still to come for it.
     boolean lost =
         !track.reaches(order.login, timeNs) && state.choice().survivorOf(order.login) != null;
-    if (lost && harms(track, PATIENCE_NS)) {
+    if (lost && CrossCancels.reaches(order)) {
+      return Obstacle.LOGIN_LOST;
+    } else if (lost && harms(track, PATIENCE_NS)) {
       return obstacle;
     }
     long waitedNs = track.queue.waitedNs(timeNs);
@@ -82,7 +86,7 @@ final class StuckChanges {
               (!order.doomed && order.vanishedNs == 0)
                   || track.queue.hasNewOrders()
                   || waitedNs > PATIENCE_NS;
-          case LOGIN_DOWN, PENDING_ELSEWHERE, UNSIZED -> harms(track, waitedNs);
+          case LOGIN_DOWN, LOGIN_LOST, PENDING_ELSEWHERE, UNSIZED -> harms(track, waitedNs);
           case LOGIN_LEFT ->
               (track.login() != null
                       && track.login() != order.login

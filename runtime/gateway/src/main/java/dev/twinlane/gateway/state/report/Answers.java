@@ -1,5 +1,6 @@
 package dev.twinlane.gateway.state.report;
 
+import dev.twinlane.gateway.state.order.CrossCancels;
 import dev.twinlane.gateway.state.Effects;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.Input;
@@ -49,6 +50,10 @@ public class Answers {
   }
 
   public void apply(Login login, Execution news) {
+    if (CrossCancels.hasMade(news.clientOrderId()) && !news.isTrade() && state.version() >= 5) {
+      onCrossAnswer(login, news);
+      return;
+    }
     boolean ofMessage = news.kind() == Execution.Kind.MESSAGE_REJECTED;
     boolean byNumber = ofMessage && news.refusedNumber() > 0;
     AwaitedRequest refused = byNumber ? login.requests.get(news.refusedNumber()) : null;
@@ -65,7 +70,8 @@ public class Answers {
         && !news.resent()
         && !news.isTrade()
         && news.kind() != Execution.Kind.INCONCLUSIVE
-        && !isALateAnswer(news)) {
+        && !isALateAnswer(news)
+        && !(login.detour.allowed && book.hasUsed(news.clientOrderId()))) {
       effects.onAlarm(
           "%s got %s for %s, which is no order known here"
               .formatted(login.name(), news.kind(), news.clientOrderId()));
@@ -75,6 +81,15 @@ public class Answers {
             ? refused.request()
             : order == null ? null : order.awaited(news.clientOrderId());
     read(login, news, order, named);
+  }
+
+  /** The order's own login may repeat the answer, in its place among that order's reports. */
+  private void onCrossAnswer(Login login, Execution news) {
+    LiveOrder order = find(login, news);
+    boolean inItsPlace = order != null && login == order.login && news.kind() == Execution.Kind.CANCELLED;
+    if (order != null && (inItsPlace || router.crossCancels.onAnswer(order, news))) {
+      read(login, news, order, null);
+    }
   }
 
   /** {@code order} and {@code named} are the order and the request that the news bears, if any. */
