@@ -176,13 +176,29 @@ inline takeGapFill(c) {
   phase[c] = Filled; heard[c] = 0
 }
 
-inline logOpen(c) {
+/* Or they get new numbers at once, in their order, and stay unanswered. No epoch hears of it. */
+inline numberAgain(l, from) {
+  for (m : 1 .. NI) {
+#ifdef M_AGAIN_IN_REVERSE
+    a = NI + 1 - m;
+#else
+    a = m;
+#endif
+#ifdef M_AGAIN_BELOW_CUT
+    if :: (unanswered[l] & B(a)) -> admit(l, a) :: else fi
+#else
+    if :: (unanswered[l] & B(a)) && number[a] >= from -> admit(l, a) :: else fi
+#endif
+  }; skip
+}
+
+inline logOpen(c, again) {
   x = login[c];
 #ifdef M_SILENCE_IS_UNSENT
   giveBack(x, 0);
 #else
   cut[x] = (cut[x] > known[x] -> cut[x] : known[x]);
-  giveBack(x, cut[x]);
+  if :: again -> numberAgain(x, cut[x]) :: else -> giveBack(x, cut[x]) fi;
 #endif
   open[x] = true; known[x] = logon[c] + 2; hole[x] = 0; cut[x] = NO_CUT;
   phase[c] = Trading; echoBehind[c] = 0
@@ -270,7 +286,8 @@ inline withdraw(l, i, keepsEpoch) {
   :: d_step { phase[c] == Dialing -> takeLogon(c) } \
   :: d_step { phase[c] == Heard && MAY_CUT(c) -> logCut(c) } \
   :: d_step { phase[c] == Filling -> takeGapFill(c) } \
-  :: d_step { MAY_OPEN(c) && IS_CURRENT(c) -> logOpen(c) } \
+  :: d_step { MAY_OPEN(c) && IS_CURRENT(c) -> logOpen(c, false) } \
+  :: d_step { MAY_OPEN(c) && IS_CURRENT(c) -> logOpen(c, true) } \
   :: d_step { DUE(c) -> consume(c); if :: a -> matching[x] = matching[x] | B(a) :: else fi } \
   :: d_step { DUE(c) && COMING(c) && faults < FAULTS -> faults++; consume(c); rejected = rejected | B(a) } \
   :: d_step { DUE(c) && COMING(c) && faults < FAULTS -> consume(c); trade(x, a); expected[x]--; crash(x) } \
