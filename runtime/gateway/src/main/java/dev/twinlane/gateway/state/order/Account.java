@@ -60,7 +60,7 @@ public final class Account {
   private long lateId = -1;
 
   /** Those of its orders that rest though they must end. */
-  private final OrderList uncancelled;
+  final OrderList uncancelled;
 
   /** Whether the router has it among those that {@link #waits wait}. */
   boolean isWaiting;

@@ -48,9 +48,7 @@ public final class CrossCancels {
       boolean needed = detour.allowed && login.standing.isLost();
       if (needed && !detour.inUse) {
         detour.inUse = true;
-        if (!state.uncancelled().isEmpty()) {
-          book.unfinished().filter(order -> order.login == login).forEach(CrossCancels::note);
-        }
+        book.accounts().forEach(account -> noteAll(account.uncancelled));
       } else if (!needed && detour.inUse) {
         detour.end();
       }
@@ -64,6 +62,12 @@ public final class CrossCancels {
   void consider(LiveOrder order) {
     if (note(order)) {
       send(order.login);
+    }
+  }
+
+  private static void noteAll(OrderList orders) {
+    for (LiveOrder order = orders.after(Long.MIN_VALUE); order != null; order = orders.after(order.root.id)) {
+      note(order);
     }
   }
 
