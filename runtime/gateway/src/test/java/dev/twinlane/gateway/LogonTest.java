@@ -152,7 +152,7 @@ class LogonTest {
     rig.world.runFor(20 * MS);
     rig.venue.call(agent -> venue.failOver());
     rig.send("A", "8", "11=" + id + FILL);
-    rig.await(() -> rig.lane.strategy(0).released);
+    rig.await(() -> rig.market().consumed.size() == 2);
     rig.grant(0, Site.NORTH);
     rig.world.runFor(SECOND);
     assertThat(rig.lane.story).endsWith("FILL 100, leaves 0");

@@ -1,5 +1,6 @@
 package dev.twinlane.gateway;
 
+import dev.twinlane.wire.CancelScope;
 import static dev.twinlane.gateway.Rig.MS;
 import static dev.twinlane.gateway.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -65,6 +66,33 @@ class SeizureTest {
     rig.world.runFor(100 * MS);
     assertThat(rig.lane.filled).isEqualTo(rig.market().filled);
     assertThat(rig.session("A").heard("A").size()).isGreaterThan(pauseMs > 60 ? 1 : 0);
+  }
+
+  @Test
+  void requestsThatNeverArrivedGoAgainInTheirOrderWithNoNewEpoch() {
+    Rig rig = rig(EVICTS);
+    List<String> ids = loseSouthWithTwoRequests(rig);
+    rig.world.runFor(120 * MS);
+    assertThat(rig.market().consumed).extracting(one -> one.get(11)).isEqualTo(ids);
+    assertThat(rig.lane.strategy(0).released).isFalse();
+  }
+
+  @Test
+  void aHaltKeepsThemFromGoingAgain() {
+    Rig rig = rig(EVICTS);
+    loseSouthWithTwoRequests(rig);
+    rig.command(new GatewayControl.Recall("*", CancelScope.NONE));
+    rig.world.runFor(300 * MS);
+    assertThat(rig.login("A").stage()).isEqualTo(LoginStage.OPEN);
+    assertThat(rig.market().consumed).isEmpty();
+  }
+
+  private static List<String> loseSouthWithTwoRequests(Rig rig) {
+    rig.world.network().cut("south.log", Rig.VENUE);
+    List<String> ids = List.of(rig.save(Order.Kind.NEW, "", 100), rig.save(Order.Kind.NEW, "", 100));
+    rig.await(() -> rig.login("A").unanswered() == 2);
+    rig.node(Site.SOUTH).crashSilently();
+    return ids;
   }
 
   @Test

@@ -196,7 +196,7 @@ public class Connections {
 
   /** Ends a takeover. */
   protected void open(Login login) {
-    router.giveBack(login.open(state.timeNs()));
+    router.deadRequests.onOpened(login, login.open(state.timeNs()));
   }
 
   protected boolean showsTheDelay(Execution news) {

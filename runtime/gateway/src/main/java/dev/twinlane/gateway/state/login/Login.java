@@ -300,6 +300,11 @@ public final class Login {
     return holding.isOpen() && (pulseDueNs == 0 || timeNs <= pulseDueNs + PULSE_GRACE_NS);
   }
 
+  public void onHalted(int strategy, long timeNs) {
+    ownShare.onHalted(strategy);
+    standing.haltedNs = version.getAsInt() >= 5 ? timeNs : 0;
+  }
+
   boolean hasLoggedOut() {
     return loggedOut;
   }

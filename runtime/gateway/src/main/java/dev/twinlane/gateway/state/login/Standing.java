@@ -20,10 +20,13 @@ public final class Standing {
 
   private boolean lost;
 
+  /** When any strategy was last halted. */
+  public long haltedNs;
+
   /** See {@link Spread}. */
   boolean spare;
 
-  record Saved(long servedNs, long missedNs, boolean lost, boolean spare) {}
+  record Saved(long servedNs, long missedNs, boolean lost, boolean spare, long haltedNs) {}
 
   Standing(Login login, Optional<Saved> saved) {
     this.login = login;
@@ -33,13 +36,14 @@ public final class Standing {
           missedNs = one.missedNs;
           lost = one.lost;
           spare = one.spare;
+ haltedNs = one.haltedNs;
         });
   }
 
   Optional<Saved> saved() {
-    return servedNs == 0 && missedNs == 0
+    return servedNs == 0 && missedNs == 0 && haltedNs == 0
         ? Optional.empty()
-        : Optional.of(new Saved(servedNs, missedNs, lost, spare));
+        : Optional.of(new Saved(servedNs, missedNs, lost, spare, haltedNs));
   }
 
   /** It takes two pulses to find a login lost, since the whole log may have stood still. */

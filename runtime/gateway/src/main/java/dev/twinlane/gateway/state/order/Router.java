@@ -50,6 +50,7 @@ public class Router {
           .thenComparingInt(one -> one.venue);
 
   public final CrossCancels crossCancels;
+  public final DeadRequests deadRequests;
 
   protected final GatewayState state;
   protected final Book book;
@@ -67,6 +68,7 @@ public class Router {
     this.effects = effects;
     stuck = new StuckChanges(state);
     crossCancels = new CrossCancels(state, book, this);
+    deadRequests = new DeadRequests(state, book, this);
     routes = new Routes(state, this, stuck);
     book.accounts().stream().filter(Account::waits).forEach(this::noteThatItWaits);
     turns = book.tracks().mapToLong(one -> one.turn).max().orElse(0);
@@ -133,7 +135,7 @@ public class Router {
   public void halt(Input.Halt halt) {
     Account account = book.account(halt.strategy());
 
-    state.logins().forEach(login -> login.ownShare.onHalted(halt.strategy()));
+    state.logins().forEach(login -> login.onHalted(halt.strategy(), state.timeNs()));
     long untilNs = halt.untilNs(state.timeNs());
     boolean queued = untilNs == 0 ? account.hasQueued() : account.hasQueuedCausedBy(untilNs);
     if (queued && halt.cancels() != CancelScope.QUOTES) {
@@ -582,7 +584,7 @@ public class Router {
         + Long.toString(ownCancels++, Character.MAX_RADIX);
   }
 
-  private void send(LiveOrder order, String id, Order intent, long epoch) {
+  void send(LiveOrder order, String id, Order intent, long epoch) {
     long number = order.login.send(next -> order.request(next, id, intent));
     order.login.hearing.onAsked(state.timeNs());
     book.await(order, new LiveOrder.Request(number, id, intent, epoch, state.timeNs()));
