@@ -137,7 +137,11 @@ class FixClusterTest {
                 cluster
                     .run("venue certify --symbol AAA --yes --jar " + LocalCluster.JAR)
                     .succeeded())
-            .contains("PASS  REPLACE_CHAIN", "PASS  TAKEOVER_ORDERS1");
+            .contains(
+                "PASS  REPLACE_CHAIN",
+                "PASS  TAKEOVER_ORDERS1",
+                "PASS  SILENT_ORDERS",
+                "fits takeover = \"busy\"");
         String jar = cluster.jar("rester", "Rester", RESTER);
         cluster
             .run("deploy --class Rester --name rester --home north --symbols AAA" + jar)

@@ -20,10 +20,13 @@ public record VenueRoutes(Desk desk) {
   /** A number of 0 stays as it is. */
   public record Restart(String login, long nextOutgoing, long nextIncoming, int timeoutSeconds) {}
 
+  public record Silence(String login, int timeoutSeconds) {}
+
   List<Route> routes() {
     return List.of(
         Route.action("/api/settle", Settle.class, this::settle),
-        Route.action("/api/login/restart", Restart.class, this::restart));
+        Route.action("/api/login/restart", Restart.class, this::restart),
+        Route.action("/api/login/silence", Silence.class, this::silence));
   }
 
   private Reply settle(Settle body, String user) throws IOException {
@@ -40,12 +43,23 @@ public record VenueRoutes(Desk desk) {
         || Math.max(body.nextOutgoing, body.nextIncoming) > Integer.MAX_VALUE) {
       throw new BadInputException("a sequence number is from 1 to " + Integer.MAX_VALUE);
     }
-    String login = body.login.strip();
-    name("login", login.replaceFirst("@[\\w-]{1,32}$", ""));
+    String login = login(body.login);
     ask(
         new GatewayControl.Restart(login, body.nextOutgoing, body.nextIncoming),
         body.timeoutSeconds);
     return Reply.message(login + " connects anew. twinlane status shows when it is open.");
+  }
+
+  private Reply silence(Silence body, String user) throws IOException {
+    String login = login(body.login);
+    ask(new GatewayControl.Silence(login), body.timeoutSeconds);
+    return Reply.message(
+        login + " has fallen silent. twinlane status shows when it is open again.");
+  }
+
+  private static String login(String given) {
+    name("login", given.strip().replaceFirst("@[\\w-]{1,32}$", ""));
+    return given.strip();
   }
 
   private static String name(String kind, String given) {

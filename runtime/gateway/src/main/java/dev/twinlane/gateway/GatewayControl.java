@@ -48,6 +48,10 @@ public sealed interface GatewayControl {
   @Tag(22)
   record Restart(String login, long nextOutgoing, long nextIncoming) implements GatewayControl {}
 
+  /** Has an order login's holder fall silent on it, so that the other site must take it over. */
+  @Tag(71)
+  record Silence(String login) implements GatewayControl {}
+
   /** Raises the cluster version in the gateway's log, unless it is that high already. */
   @Tag(24)
   record Finalize(int version) implements GatewayControl {}
@@ -93,6 +97,7 @@ public sealed interface GatewayControl {
    * @param calendarEndsNs when the first calendar runs out, or 0 if there is none
    * @param version the cluster version of its log
    * @param uncancelled what rests though the gateway is to cancel it
+   * @param covers by venue, or empty below version 5
    */
   @Tag(20)
   record Status(
@@ -114,8 +119,12 @@ public sealed interface GatewayControl {
       List<GatewayState.Held> held,
       long calendarEndsNs,
       int version,
-      @Since(2) List<Uncancelled> uncancelled)
+      @Since(2) List<Uncancelled> uncancelled,
+      @Since(8) List<Cover> covers)
       implements GatewayControl {}
+
+  /** What decides the cost of a silent site at one venue. */
+  record Cover(boolean evicts, boolean crossCancel, int heartbeatSeconds) {}
 
   /** How far a login is. */
   enum LoginStage {

@@ -1,6 +1,5 @@
 package dev.twinlane.gateway;
 
-import dev.twinlane.wire.OrderIds;
 import static dev.twinlane.gateway.Rig.MS;
 import static dev.twinlane.gateway.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import dev.twinlane.gateway.GatewayControl.LoginStage;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Order;
+import dev.twinlane.wire.OrderIds;
 import dev.twinlane.wire.Report;
 import java.util.List;
 import java.util.stream.Stream;
@@ -19,13 +19,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Strategy 0 has orders on the login A, which the venue keeps busy once South is silent. */
 class CrossCancelTest {
-  private final Rig rig = Rig.scripted(SessionRules.NONE.with(new Failover(false, true, false)), "A", "B");
+  private final Rig rig =
+      Rig.scripted(SessionRules.NONE.with(new Failover(false, true, false)), "A", "B");
 
   @ParameterizedTest
   @ValueSource(longs = {0, 700 * MS})
   void aHaltLeavesNothingRestingOnTheLostLogin(long sinceLossNs) {
     answer();
-    List<String> ids = Stream.generate(() -> rig.save(Order.Kind.NEW, "", 100)).limit(1200).toList();
+    List<String> ids =
+        Stream.generate(() -> rig.save(Order.Kind.NEW, "", 100)).limit(1200).toList();
     rig.await(() -> rig.lane.outcomes.size() == ids.size());
     loseSouth(sinceLossNs);
     halt();
@@ -104,7 +106,8 @@ class CrossCancelTest {
   }
 
   private void awaitTakeover() {
-    rig.await(() -> rig.login("A").holder().equals("north") && rig.login("A").stage() == LoginStage.OPEN);
+    rig.await(
+        () -> rig.login("A").holder().equals("north") && rig.login("A").stage() == LoginStage.OPEN);
     rig.world.runFor(50 * MS);
   }
 }

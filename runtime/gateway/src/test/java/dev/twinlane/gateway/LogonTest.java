@@ -42,6 +42,35 @@ class LogonTest {
     assertThat(rig.market().consumed.get(0).text()).endsWith(order);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "1, '', 1 1",
+    "30, HeartBtInt (108) must be 30, 1 30 30",
+    "10, heartbeat too short, 1 5 10 10",
+    "5, '', 1 30 5",
+    "5, invalid Logon, 1 30 5"
+  })
+  void withNoSettingTheHeartbeatIsTheShortestThatTheVenueTakes(
+      int least, String refusal, String asked) {
+    Rig rig =
+        new Rig(
+            1,
+            OrderSettings.STANDARD,
+            SessionRules.NONE.with(new Failover(false, false, true)),
+            "A");
+    rig.world.network().cut("north.log", Rig.VENUE);
+    rig.session("A").leastHeartbeat = least;
+    rig.session("A").heartbeatRefusal = refusal;
+    rig.awaitLogins();
+    rig.command(new GatewayControl.Restart("A", 0, 0));
+    rig.world.runFor(SECOND);
+    rig.awaitLogins();
+    assertThat(rig.session("A").heard("A"))
+        .extracting(one -> one.get(108))
+        .containsExactly(asked.split(" "));
+    assertThat(rig.status(Site.SOUTH).covers().get(0).heartbeatSeconds()).isEqualTo(least);
+  }
+
   @Test
   void aDialectSignsEachLogonAndItsKeyStaysAtHome() throws GeneralSecurityException {
     Map<String, String> options = Map.of("lender", "LEND", "api_key", "KEY");

@@ -100,7 +100,7 @@ final class Rig {
                 FakeFixVenue.COMP_ID,
                 List.of(logins),
                 List.of("DATA1", "DATA2"),
-                1,
+                rules.failover().seeksHeartbeat() ? 30 : 1,
                 List.of(Instrument.named("AAA"), Instrument.named("BBB")))
             .with(orders);
     venue = world.start(VENUE, FakeFixVenue::new);

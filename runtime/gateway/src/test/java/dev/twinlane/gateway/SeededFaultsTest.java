@@ -70,7 +70,8 @@ class SeededFaultsTest {
   @ParameterizedTest
   @MethodSource("fewerSeeds")
   void theyHoldAtAVenueThatHelpsWithASilentSite(long seed) {
-    Trial trial = new Trial(seed, SessionRules.NONE.with(new Failover(seed % 10 == 0, true, false)));
+    Trial trial =
+        new Trial(seed, SessionRules.NONE.with(new Failover(seed % 10 == 0, true, false)));
     trial.play();
     trial.settle();
     trial.judge();

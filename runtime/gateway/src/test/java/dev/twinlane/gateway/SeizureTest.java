@@ -1,6 +1,5 @@
 package dev.twinlane.gateway;
 
-import dev.twinlane.wire.CancelScope;
 import static dev.twinlane.gateway.Rig.MS;
 import static dev.twinlane.gateway.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import dev.twinlane.gateway.GatewayControl.LoginStage;
 import dev.twinlane.gateway.GatewayControl.LoginStatus;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Order;
 import java.util.ArrayList;
 import java.util.List;
@@ -89,10 +89,22 @@ class SeizureTest {
 
   private static List<String> loseSouthWithTwoRequests(Rig rig) {
     rig.world.network().cut("south.log", Rig.VENUE);
-    List<String> ids = List.of(rig.save(Order.Kind.NEW, "", 100), rig.save(Order.Kind.NEW, "", 100));
+    List<String> ids =
+        List.of(rig.save(Order.Kind.NEW, "", 100), rig.save(Order.Kind.NEW, "", 100));
     rig.await(() -> rig.login("A").unanswered() == 2);
     rig.node(Site.SOUTH).crashSilently();
     return ids;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aHolderThatIsToldToFallSilentShowsHowLongTheVenueKeepsItsLogin(boolean evicts) {
+    Rig rig = rig(evicts ? EVICTS : Failover.NONE);
+    rig.command(new GatewayControl.Silence("A"));
+    long sinceNs = rig.world.nowNs();
+    rig.await(() -> rig.login("A").stage() == LoginStage.OPEN);
+    assertThat(rig.world.nowNs() - sinceNs)
+        .isBetween(evicts ? 0 : 1800 * MS, evicts ? 50 * MS : 3 * SECOND);
   }
 
   @Test

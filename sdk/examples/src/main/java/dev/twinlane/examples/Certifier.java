@@ -15,6 +15,7 @@ import dev.twinlane.api.Ticket;
  * Sends each kind of order in turn, for one lot of its first symbol, and judges the answers. Each
  * step has a gauge, which is 1 if it passed and 0 if not. It then goes on placing and cancelling,
  * or with {@code repeat} goes through all steps again, and counts that in the gauge {@code rounds}.
+ * With {@code rest} it only keeps one order resting, far from the market.
  */
 @SuppressWarnings("NullAway.Init")
 public final class Certifier implements Strategy {
@@ -52,6 +53,7 @@ public final class Certifier implements Strategy {
   private Cell done;
   private Table<Fact> facts;
   private boolean repeats;
+  private boolean rests;
   private int profile;
   private long paceNs;
 
@@ -64,6 +66,7 @@ public final class Certifier implements Strategy {
     done = setup.cell("done");
     facts = setup.table("facts", Fact.class, 1);
     repeats = setup.parameters().flag("repeat", false);
+    rests = setup.parameters().flag("rest", false);
     profile = (int) setup.parameters().whole("profile", 0);
     paceNs = setup.parameters().durationNs("pace", 100_000_000);
   }
@@ -79,6 +82,10 @@ public final class Certifier implements Strategy {
       return;
     }
     context.setTimer(0, context.timeNs() + paceNs);
+    if (rests) {
+      keepOneResting(context);
+      return;
+    }
     long id = facts.get(0, Fact.ORDER_ID);
     boolean ended = context.openOrderIndex(id) < 0 && facts.get(0, Fact.UNANSWERED) == 0;
     if (id == 0 && context.lastPrice(0) != 0) {
@@ -118,6 +125,16 @@ public final class Certifier implements Strategy {
     count(fill, Fact.FILLS, 1);
   }
 
+  private void keepOneResting(Context context) {
+    if (context.openOrderCount() == 0 && context.lastPrice(0) != 0) {
+      send(context.order(Side.BUY, 0, context.lotSize(0), away(context, -1)));
+    }
+  }
+
+  private long send(Ticket ticket) {
+    return (profile == 0 ? ticket : ticket.profile(profile)).send().orderId();
+  }
+
   private Step step() {
     return repeats || done.get() < steps.length
         ? steps[(int) (done.get() % steps.length)]
@@ -141,7 +158,7 @@ public final class Certifier implements Strategy {
           case LIMIT_FILL -> context.order(Side.BUY, 0, lot, high);
           case MARKET_FILL -> context.marketOrder(Side.SELL, 0, Math.max(lot, context.position(0)));
         };
-    long id = (profile == 0 ? ticket : ticket.profile(profile)).send().orderId();
+    long id = send(ticket);
     if (id == 0) {
       return;
     }

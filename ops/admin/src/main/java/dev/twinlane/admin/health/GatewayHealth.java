@@ -11,8 +11,10 @@ import dev.twinlane.node.admin.StatusMessage.StrategyStatus;
 import dev.twinlane.wire.Topology;
 import dev.twinlane.wire.VenueSymbols;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -42,7 +44,8 @@ public final class GatewayHealth {
       String problem,
       long nextOutgoing,
       long nextIncoming,
-      int unanswered) {}
+      int unanswered,
+      boolean hasOrders) {}
 
   private final boolean exists;
   private final GatewayControl.@Nullable Status status;
@@ -65,8 +68,33 @@ public final class GatewayHealth {
                     login.stage() == LoginStage.OPEN ? "" : login.problem(),
                     login.nextOutgoing(),
                     login.nextIncoming(),
-                    login.unanswered()))
+                    login.unanswered(),
+                    login.hasOrders()))
         .toList();
+  }
+
+  /** Says by venue what a site that falls silent would cost there. */
+  Map<String, String> siteLoss() {
+    Map<String, String> costs = new LinkedHashMap<>();
+    List<GatewayControl.Cover> covers = status == null ? List.of() : status.covers();
+    for (int venue = 0; venue < covers.size(); venue++) {
+      costs.put(venues().get(venue), cost(covers.get(venue), loginsAt(venue, false).count() > 1));
+    }
+    return costs;
+  }
+
+  private static String cost(GatewayControl.Cover cover, boolean hasSpare) {
+    if (cover.evicts()) {
+      return "the other site takes its logins over after one failure timeout";
+    }
+    String held =
+        "the venue keeps its login for about %d s. Meanwhile "
+            .formatted(3 * cover.heartbeatSeconds());
+    return !hasSpare
+        ? held + "nothing trades or can be cancelled, and fills go unseen"
+        : held
+            + "a strategy with a request in doubt there waits, fills there go unseen, and orders there "
+            + (cover.crossCancel() ? "are cancelled through another login" : "cannot be cancelled");
   }
 
   /** Names each venue at which one site holds more than its share of the order logins. */

@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  * @param retired the workers that take no further strategies
  * @param logins at the venue, if the cluster has a gateway and that has a leader
  * @param feeds by endpoint, the feed handlers that answer
+ * @param siteLoss by venue, what a site that falls silent would cost there
  * @param members by node, each lane's place in the log
  */
 public record Health(
@@ -51,6 +52,7 @@ public record Health(
     List<Integer> retired,
     List<StrategyHealth> strategies,
     List<GatewayHealth.Login> logins,
+    Map<String, String> siteLoss,
     Map<String, FeedControl.Status> feeds,
     Map<String, List<MemberStatus>> members,
     Map<String, WorkerHealth> workers,
@@ -202,6 +204,7 @@ public record Health(
         List.copyOf(retired),
         strategies,
         gateway.logins(),
+        gateway.siteLoss(),
         survey.feeds(),
         members,
         workers,

@@ -150,6 +150,10 @@ public final class StatusText {
               login.unanswered(),
               login.venue()));
     }
+    health
+        .siteLoss()
+        .forEach(
+            (venue, cost) -> lines.add(format("at %s, if a site falls silent: %s", venue, cost)));
   }
 
   private static void addFeeds(Health health, List<String> lines) {

@@ -58,7 +58,7 @@ final class SessionTable {
     boolean evicts =
         venue.has("takeover")
             && venue.choice("takeover", List.of("busy", "evicts")).equals("evicts");
-    return new Failover(evicts, venue.flag("cross_cancel", false), false);
+    return new Failover(evicts, venue.flag("cross_cancel", false), !venue.has("heartbeat"));
   }
 
   private static FixVersion version(Section venue) {

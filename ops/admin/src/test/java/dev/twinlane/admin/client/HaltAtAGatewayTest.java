@@ -89,7 +89,8 @@ class HaltAtAGatewayTest extends ScriptedNodes {
         List.of(),
         0,
         0,
-        List.of(resting));
+        List.of(resting),
+        List.of());
   }
 
   private HaltOutcome halt() throws IOException {

@@ -173,7 +173,25 @@ class HealthTest {
         held,
         calendarEndsNs,
         Versions.OWN.newest(),
-        uncancelled);
+        uncancelled,
+        List.of(new GatewayControl.Cover(false, true, 30)));
+  }
+
+  @Test
+  void isNotReadyWhileOneSiteHoldsBothLoginsAndSaysWhatItsLossWouldCost() {
+    lanes.put("south.log/0", lane("leader", 9, "", strategy(true, true, "")));
+    var logins =
+        List.of(
+            login("A", false, LoginStage.OPEN, false), login("B", false, LoginStage.OPEN, false));
+    Survey survey =
+        new Survey(
+            lanes, Map.of(), null, Map.of(), Map.of("south.log/1", gateway(logins)), Map.of());
+    assertThat(String.join("\n", StatusText.lines(Health.of(ONE_LANE.withGateway(), survey))))
+        .startsWith("NOT READY")
+        .contains(
+            "south holds 2 of the 2 logins for orders",
+            "keeps its login for about 90 s",
+            "through another login");
   }
 
   @Test

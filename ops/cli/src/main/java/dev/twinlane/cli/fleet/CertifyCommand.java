@@ -1,6 +1,7 @@
 package dev.twinlane.cli.fleet;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.twinlane.admin.fleet.Spec;
 import dev.twinlane.api.Ticket;
 import dev.twinlane.cli.Ranges;
@@ -9,6 +10,7 @@ import dev.twinlane.desk.VenueRoutes;
 import dev.twinlane.desk.client.ApiClient;
 import dev.twinlane.desk.client.ApiClients;
 import dev.twinlane.desk.http.Response;
+import dev.twinlane.gateway.Failover;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.GatewayControl.LoginStage;
 import dev.twinlane.io.BadInputException;
@@ -21,7 +23,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -32,12 +36,15 @@ import picocli.CommandLine.Option;
     name = "certify",
     sortOptions = false,
     description = {
-      "Tries each kind of order, and a takeover of each login, at a venue's test environment.",
+      "Tries each kind of order, a takeover of each login and a silent holder, at a venue's test environment.",
       "It trades one lot, and reconnects the logins. Exit 0 when every step passes."
     })
 public final class CertifyCommand extends RolloutCommand {
   private static final String ROUNDS = "rounds";
   private static final long POLL_NS = 100_000_000L;
+
+  /** No venue gives a silent login up by itself so soon, even at a heartbeat of 1 s. */
+  private static final long EVICTS_WITHIN_NS = 1_000_000_000L;
 
   @Command(name = "venue", description = "Tries a FIX venue.")
   private static final class Family {}
@@ -65,8 +72,14 @@ public final class CertifyCommand extends RolloutCommand {
       "certify-" + Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
   private final Map<String, Boolean> verdicts = new LinkedHashMap<>();
 
+  private final Map<String, String> findings = new LinkedHashMap<>();
+
   private record Result(
-      String venue, String strategy, boolean passed, Map<String, Boolean> steps) {}
+      String venue,
+      String strategy,
+      boolean passed,
+      Map<String, Boolean> steps,
+      Map<String, String> findings) {}
 
   private interface Condition {
     boolean holds() throws IOException;
@@ -102,22 +115,27 @@ public final class CertifyCommand extends RolloutCommand {
             .filter(one -> listedAt.contains(one.name()))
             .findFirst()
             .orElseThrow();
-    deploy(desk);
+    deploy(desk, name, false);
     try {
       tryOrders(desk);
       for (String login : venue.logins()) {
         judge("TAKEOVER_" + login, survivesTakeover(desk, login));
       }
     } finally {
-      desk.ask(
-          signed("/api/retire"),
-          new FleetRoutes.Steer(name, false, true, timeoutSeconds),
-          patience().plus(timeout()));
+      retire(desk, name);
+    }
+    deploy(desk, name + "-rest", true);
+    try {
+      trySilence(desk, venue);
+    } finally {
+      retire(desk, name + "-rest");
     }
     boolean passed = !verdicts.containsValue(false);
     out.println(
         json
-            ? Response.json(new Result(venue.name(), name, passed, verdicts)).text().strip()
+            ? Response.json(new Result(venue.name(), name, passed, verdicts, findings))
+                .text()
+                .strip()
             : "%s For its orders at %s see twinlane export orders --strategy %s, and explain ID for the FIX messages."
                 .formatted(
                     passed
@@ -128,26 +146,33 @@ public final class CertifyCommand extends RolloutCommand {
     return passed ? 0 : 1;
   }
 
-  private void deploy(ApiClient desk) throws IOException {
+  private void retire(ApiClient desk, String strategy) throws IOException {
+    desk.ask(
+        signed("/api/retire"),
+        new FleetRoutes.Steer(strategy, false, true, timeoutSeconds),
+        patience().plus(timeout()));
+  }
+
+  private void deploy(ApiClient desk, String strategy, boolean rests) throws IOException {
     Uploads uploads = new Uploads();
     Spec spec =
         new Spec(
             "",
-            name,
+            strategy,
             uploads.jar(jar),
             "dev.twinlane.examples.Certifier",
             List.of(symbol),
             List.of(),
             Site.NORTH.label(),
             0,
-            Map.of("profile", Integer.toString(profile)),
+            Map.of("profile", Integer.toString(profile), "rest", Boolean.toString(rests)),
             Map.of(),
             Map.of(),
             null);
     Response deployed =
         desk.ask(signed("/api/deploy"), prepare(desk, spec, uploads), patience().plus(timeout()));
     if (!deployed.good()) {
-      throw new IOException(name + " did not start: " + deployed.text());
+      throw new IOException(strategy + " did not start: " + deployed.text());
     }
   }
 
@@ -182,14 +207,82 @@ public final class CertifyCommand extends RolloutCommand {
     return await(() -> gauges(desk).getOrDefault(ROUNDS, 0L) > rounds + 1);
   }
 
-  private boolean isOpenAndAnswered(ApiClient desk, String login) throws IOException {
-    for (JsonNode one : read(desk, "/api/status?fresh=true").findPath("logins")) {
-      if (one.path("name").asText().equals(login)) {
-        return one.path("stage").asText().equalsIgnoreCase(LoginStage.OPEN.name())
-            && one.path("unanswered").asInt() == 0;
+  /** Has the holder of a login with a resting order fall silent, and then cancels that order. */
+  private void trySilence(ApiClient desk, FixSettings venue) throws IOException {
+    if (!await(() -> loginWithOrders(desk, venue).isPresent())) {
+      throw new IOException("no order of " + name + "-rest came to rest; see twinlane status");
+    }
+    String login = loginWithOrders(desk, venue).orElse(venue.logins().get(0));
+    Failover said = venue.session().failover();
+    LockSupport.parkNanos(venue.session().logonGapNs());
+    Response silenced =
+        desk.ask(
+            signed("/api/login/silence"),
+            new VenueRoutes.Silence(login, timeoutSeconds),
+            patience());
+    if (!silenced.good()) {
+      find("SILENT_LOGIN", "not tried: " + silenced.text().strip());
+      return;
+    }
+    long sinceNs = System.nanoTime();
+    long endNs = sinceNs + timeout().plusSeconds(4L * venue.heartbeatSeconds()).toNanos();
+    boolean cancels = said.crossCancel() && venue.logins().size() > 1 && !said.evicts();
+    if (cancels) {
+      desk.ask(
+          signed("/api/pause"), new FleetRoutes.Steer(name + "-rest", true, false, 1), patience());
+    }
+    boolean cancelled = false;
+    long heldNs = 0;
+    JsonNode now;
+    while (!isOpen(now = status(desk, login)) && heldNs < endNs - sinceNs) {
+      heldNs = System.nanoTime() - sinceNs;
+      cancelled |= !now.path("hasOrders").asBoolean(true);
+      LockSupport.parkNanos(POLL_NS);
+    }
+    boolean evicts = isOpen(now) && heldNs < EVICTS_WITHIN_NS;
+    judge("SILENT_" + login, isOpen(now) && (evicts || !said.evicts()));
+    find(
+        "SILENT_LOGIN",
+        !isOpen(now)
+            ? "still held after %d s".formatted(heldNs / 1_000_000_000)
+            : evicts
+                ? "taken over at once; this venue fits takeover = \"evicts\""
+                : String.format(
+                    Locale.ROOT,
+                    "held for %.1f s; this venue fits takeover = \"busy\"",
+                    heldNs / 1e9));
+    if (cancels && !evicts) {
+      judge("CROSS_CANCEL", cancelled);
+    } else if (!evicts && !said.evicts()) {
+      find("CROSS_CANCEL", "not tried; that takes two logins and cross_cancel = true");
+    }
+  }
+
+  private Optional<String> loginWithOrders(ApiClient desk, FixSettings venue) throws IOException {
+    for (String login : venue.logins()) {
+      if (isOpenAndAnswered(desk, login) && status(desk, login).path("hasOrders").asBoolean()) {
+        return Optional.of(login);
       }
     }
-    return false;
+    return Optional.empty();
+  }
+
+  private boolean isOpenAndAnswered(ApiClient desk, String login) throws IOException {
+    JsonNode one = status(desk, login);
+    return isOpen(one) && one.path("unanswered").asInt() == 0;
+  }
+
+  private static boolean isOpen(JsonNode login) {
+    return login.path("stage").asText().equalsIgnoreCase(LoginStage.OPEN.name());
+  }
+
+  private JsonNode status(ApiClient desk, String login) throws IOException {
+    for (JsonNode one : read(desk, "/api/status?fresh=true").findPath("logins")) {
+      if (one.path("name").asText().equals(login)) {
+        return one;
+      }
+    }
+    return MissingNode.getInstance();
   }
 
   /** Returns the strategy's gauges, with -1 for those that have no value yet. */
@@ -230,6 +323,13 @@ public final class CertifyCommand extends RolloutCommand {
       LockSupport.parkNanos(POLL_NS);
     }
     return true;
+  }
+
+  private void find(String subject, String finding) {
+    findings.put(subject, finding);
+    if (!json) {
+      out.println("FOUND " + subject + ": " + finding);
+    }
   }
 
   private void judge(String step, boolean passed) {

@@ -1,5 +1,6 @@
 package dev.twinlane.gateway.serve;
 
+import dev.twinlane.gateway.Failover;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.GatewayControl;
@@ -87,6 +88,10 @@ public final class OperatorLinks implements LinkHandler {
 
       command(
           link, new Input.Restart(restart.login(), restart.nextOutgoing(), restart.nextIncoming()));
+    } else if (request instanceof GatewayControl.Silence && replica.state().version() < 5) {
+      answer(link, "a login can be silenced only after cluster finalize");
+    } else if (request instanceof GatewayControl.Silence silence) {
+      command(link, new Input.Silence(silence.login()));
     } else if (request instanceof GatewayControl.Recall recall) {
       command(link, new Input.Recall(recall.strategy(), recall.cancels(), recall.asOfNs()));
     } else {
@@ -170,7 +175,14 @@ public final class OperatorLinks implements LinkHandler {
             .min()
             .orElse(0),
         state.version(),
-        state.uncancelled());
+        state.uncancelled(),
+        state.version() < 5 ? List.of() : venues.stream().map(this::cover).toList());
+  }
+
+  private GatewayControl.Cover cover(FixSettings venue) {
+    Failover failover = venue.session().failover();
+    return new GatewayControl.Cover(
+        failover.evicts(), failover.crossCancel(), holders.get(venue.number()).heartbeatSeconds());
   }
 
   private GatewayControl.LoginStatus status(Login login) {

@@ -39,6 +39,7 @@ abstract class Connection implements ByteStream.Handler {
   boolean stirred;
 
   private final ByteStream stream;
+  private final int heartbeatSeconds;
   private final long heartbeatNs;
   private final long bornNs;
   private final FixWriter header = MsgTypes.begin(MsgTypes.HEARTBEAT);
@@ -52,6 +53,7 @@ abstract class Connection implements ByteStream.Handler {
   private long heardNs;
   private long spokenNs;
   private boolean tested;
+  private boolean closed;
   private boolean askedTime;
   private long askedTimeNs;
 
@@ -61,6 +63,8 @@ abstract class Connection implements ByteStream.Handler {
     RELEASED,
     /** It was given up for the other site to take. */
     LEFT,
+    /** An operator has had it {@linkplain #fallSilent fall silent}. */
+    SILENCED,
     UNREACHABLE,
     BROKEN,
     /** The venue answered the Logon with a Logout. */
@@ -77,7 +81,8 @@ abstract class Connection implements ByteStream.Handler {
     login = route.login;
     address = route.address();
     id = context.environment().random().nextLong() | 1;
-    heartbeatNs = context.venue().heartbeatSeconds() * SECOND_NS;
+    heartbeatSeconds = route.heartbeats.seconds();
+    heartbeatNs = heartbeatSeconds * SECOND_NS;
     bornNs = context.environment().nowNs();
     heardNs = bornNs;
     route.headerTags.forEach(field -> header.add(field.tag(), field.value()));
@@ -234,6 +239,9 @@ abstract class Connection implements ByteStream.Handler {
 
   @Override
   public final void onBytes(ByteStream from, DirectBuffer buffer, int offset, int length) {
+    if (ended()) {
+      return;
+    }
     reader = reader == null ? newReader() : reader;
     context.switchboard().stir(this);
     try {
@@ -264,6 +272,9 @@ abstract class Connection implements ByteStream.Handler {
               true);
     }
     if (loggedOn || fields.type().equals(MsgTypes.LOGON)) {
+      if (!loggedOn) {
+        route.heartbeats.onTaken(heartbeatSeconds);
+      }
       onMessage(fields);
       loggedOn = true;
       if (askedTimeNs != 0 && fields.is(Tags.TEST_REQ_ID, "time-" + askedTimeNs)) {
@@ -280,7 +291,8 @@ abstract class Connection implements ByteStream.Handler {
   }
 
   @Override
-  public final void onClose(ByteStream closed, String reason) {
+  public final void onClose(ByteStream from, String reason) {
+    closed = true;
     if (hasLoggedOut()) {
       end(Cause.LEFT, "");
     }
@@ -293,12 +305,31 @@ abstract class Connection implements ByteStream.Handler {
     }
     String told = withoutPassword(problem);
     ending = new Ending(cause, told);
+    boolean young = !loggedOn || context.environment().nowNs() - bornNs < SECOND_NS;
+    if (claimed && young && (cause == Cause.REFUSED || cause == Cause.BROKEN || timedOut)) {
+      route.heartbeats.onFailed(heartbeatSeconds, told);
+    }
     stream.flush();
     stream.close();
     context.switchboard().onEnded(this);
     if (claiming) {
       context.proposer().propose(new Input.Disconnect(id, told, cause == Cause.NEEDS_OPERATOR));
     }
+  }
+
+  /** Ends it as a holder that freezes would: the socket stays open until {@link #hangUp}. */
+  final void fallSilent() {
+    ending = new Ending(Cause.SILENCED, "");
+    context.switchboard().onEnded(this);
+  }
+
+  final void hangUp() {
+    stream.close();
+  }
+
+  /** Returns whether the venue has closed its socket. */
+  final boolean isClosed() {
+    return closed;
   }
 
   /** A venue may quote our Logon. */
@@ -349,7 +380,10 @@ abstract class Connection implements ByteStream.Handler {
   final void writeLogon(boolean resets, long number) {
     long timeNs = context.clock().readingNs();
     try {
-      write(LogonMapping.encode(context, route, resets, number, timeNs), number, timeNs);
+      write(
+          LogonMapping.encode(context, route, heartbeatSeconds, resets, number, timeNs),
+          number,
+          timeNs);
     } catch (MalformedException e) {
       end(Cause.REFUSED, String.valueOf(e.getMessage()));
     }

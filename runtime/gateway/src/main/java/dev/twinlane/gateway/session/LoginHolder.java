@@ -38,6 +38,7 @@ public final class LoginHolder {
   private final Map<String, LoginSlot> orderSlots = new LinkedHashMap<>();
   private final LoginSlot dataSlot;
   private final List<LoginSlot> slots = new ArrayList<>();
+  private final Heartbeats heartbeats;
   private final Lateness lateness = new Lateness();
   private final LoginSlot.Dialling dialling;
   private final List<Route> dataRoutes;
@@ -60,10 +61,11 @@ public final class LoginHolder {
     this.context = context;
     this.site = site;
     dialling = new LoginSlot.Dialling(context, site);
+    heartbeats = new Heartbeats(context.venue());
     Site home = usualLeader;
     for (String login : new TreeSet<>(context.venue().loginsWithRetired())) {
       home = context.venue().logins().contains(login) ? home.other() : home;
-      Route route = new Route(context, login, site);
+      Route route = new Route(context, login, site, heartbeats);
       Replay replay = new Replay();
       orderSlots.put(
           login,
@@ -74,7 +76,9 @@ public final class LoginHolder {
               last -> new OrderConnection(context, route, replay, last.problem())));
     }
     dataRoutes =
-        context.venue().dataLogins().stream().map(name -> new Route(context, name, site)).toList();
+        context.venue().dataLogins().stream()
+            .map(name -> new Route(context, name, site, new Heartbeats(context.venue())))
+            .toList();
     dataSlot =
         new LoginSlot(
             dialling,
@@ -229,11 +233,12 @@ public final class LoginHolder {
   }
 
   public void closeAll() {
-    for (LoginSlot slot : slots) {
-      if (slot.connection != null) {
-        slot.connection.end(Connection.Cause.RELEASED, "");
-      }
-    }
+    slots.forEach(LoginSlot::close);
+  }
+
+  /** Returns the heartbeat of the order logins, as far as this site has found it. */
+  public int heartbeatSeconds() {
+    return heartbeats.atMostSeconds();
   }
 
   public boolean reachesVenue() {

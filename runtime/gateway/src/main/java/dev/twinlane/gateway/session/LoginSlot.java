@@ -54,6 +54,10 @@ final class LoginSlot {
   private final Site home;
   private final Function<Holding, Connection> dial;
   private final LogonBudget budget;
+
+  /** The socket that an operator has had fall silent. While it is open, this site keeps off. */
+  private @Nullable Connection silenced;
+
   private long takenNs;
   private long servedNs;
   private boolean otherHeldLast;
@@ -117,7 +121,9 @@ final class LoginSlot {
     }
     retryNs = isOnOffer(holding) ? SETTLE_NS : retryNs;
     budget.watch(holding, nowNs);
-    if (connection != null) {
+    if (silenced != null) {
+      hangUpIfOver(silenced, holding, wanted);
+    } else if (connection != null) {
       if (!wanted) {
         connection.leave();
       } else if (!budget.allowsLogon(nowNs) && !connection.isClaiming()) {
@@ -134,6 +140,24 @@ final class LoginSlot {
     } else if (wanted && nowNs >= dialAheadAtNs && (seizing || isOnOffer(holding))) {
       connection = dial.apply(holding);
       connection.holdBack();
+    }
+  }
+
+  private void hangUpIfOver(Connection silent, Holding holding, boolean wanted) {
+    if (silent.isClosed() || holding.isOpen() || !wanted) {
+      silent.hangUp();
+      silenced = null;
+    }
+  }
+
+  /** Closes its sockets without a word. */
+  void close() {
+    if (connection != null) {
+      connection.end(Connection.Cause.RELEASED, "");
+    }
+    if (silenced != null) {
+      silenced.hangUp();
+      silenced = null;
     }
   }
 
@@ -205,6 +229,8 @@ final class LoginSlot {
       if (!present.dialled() && ending.cause() == Connection.Cause.UNREACHABLE) {
         present.route.onNoSession();
       }
+    } else if (ending.cause() == Connection.Cause.SILENCED) {
+      silenced = present;
     } else if (ending.cause() == Connection.Cause.LEFT) {
       retryAtNs = nowNs + 2 * RETRY_NS;
       present.route.startOver();

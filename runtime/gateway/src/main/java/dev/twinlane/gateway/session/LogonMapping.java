@@ -20,11 +20,16 @@ final class LogonMapping {
 
   /** Throws {@link MalformedException} if the dialect fails. */
   static FixWriter encode(
-      SiteContext context, Route route, boolean resets, long number, long timeNs) {
+      SiteContext context,
+      Route route,
+      int heartbeatSeconds,
+      boolean resets,
+      long number,
+      long timeNs) {
     FixVersion version = context.venue().session().version();
     List<FixField> body = new ArrayList<>();
     body.add(new FixField(Tags.ENCRYPT_METHOD, "0"));
-    body.add(new FixField(Tags.HEART_BT_INT, Integer.toString(context.venue().heartbeatSeconds())));
+    body.add(new FixField(Tags.HEART_BT_INT, Integer.toString(heartbeatSeconds)));
     if (resets) {
       body.add(new FixField(Tags.RESET_SEQ_NUM_FLAG, "Y"));
     }

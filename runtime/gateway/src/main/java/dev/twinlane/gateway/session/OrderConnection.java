@@ -155,6 +155,9 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     if (message instanceof Outgoing.Withdrawal withdrawal) {
       blank(withdrawal);
       return;
+    } else if (message instanceof Outgoing.Silence) {
+      fallSilent();
+      return;
     } else if (message instanceof Outgoing.Recall recall) {
       recalledBelow.put(recall.strategy(), recall.number());
       return;

@@ -12,6 +12,7 @@ final class Route {
   final String login;
   final String compId;
   final String target;
+  final Heartbeats heartbeats;
   final List<Field> logonTags;
   final List<Field> headerTags;
 
@@ -23,7 +24,8 @@ final class Route {
   /** How many attempts have got no session that lasted. */
   private int turn;
 
-  Route(SiteContext context, String login, Site site) {
+  Route(SiteContext context, String login, Site site, Heartbeats heartbeats) {
+    this.heartbeats = heartbeats;
     LoginSettings settings = context.venue().settingsOf(login);
     this.login = login;
     compId = settings.sender();

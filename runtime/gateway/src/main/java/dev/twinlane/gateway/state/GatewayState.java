@@ -439,6 +439,8 @@ public final class GatewayState {
       return settle(settle.clientOrderId(), settle.accepted());
     } else if (input instanceof Input.Restart restart) {
       return appliers.connections().restart(restart);
+    } else if (input instanceof Input.Silence silence) {
+      return appliers.connections().silence(silence.login());
     } else if (input instanceof Input.Finalize order) {
       raiseVersion(order.version(), order.release());
       return "";

@@ -46,7 +46,7 @@ public sealed interface Input {
                           one.logins(),
                           one.session().rate(),
                           isAtLeast5 && one.dataLogins().isEmpty(),
- isAtLeast5 && one.session().failover().crossCancel()))
+                          isAtLeast5 && one.session().failover().crossCancel()))
               .toList());
     }
 
@@ -57,7 +57,11 @@ public sealed interface Input {
      * @param rate see {@link SessionRules#rate}
      */
     public record Venue(
-        String name, List<String> logins, int rate, @Since(8) boolean borrowsPrices, @Since(8) boolean crossCancel) {
+        String name,
+        List<String> logins,
+        int rate,
+        @Since(8) boolean borrowsPrices,
+        @Since(8) boolean crossCancel) {
       public Venue(String name, List<String> logins, int rate) {
         this(name, logins, rate, false, false);
       }
@@ -71,6 +75,10 @@ public sealed interface Input {
   /** Ends the other site's tenure, which frees its logins. */
   @Tag(2)
   record Evict(long generation) implements Input {}
+
+  /** Frees an open order login, whose holder leaves its socket open and silent, as a test. */
+  @Tag(72)
+  record Silence(String login) implements Input {}
 
   /** Frees one login of the other site, which keeps its tenure, unless that site is heard again. */
   @Tag(71)

@@ -1,11 +1,11 @@
 package dev.twinlane.evidence.check;
 
-import dev.twinlane.evidence.Span;
 import dev.twinlane.evidence.Arrival;
 import dev.twinlane.evidence.Fault;
 import dev.twinlane.evidence.Listings;
 import dev.twinlane.evidence.Replayed;
 import dev.twinlane.evidence.Row;
+import dev.twinlane.evidence.Span;
 import dev.twinlane.evidence.VenueOrders;
 import dev.twinlane.evidence.VenueOrders.History;
 import dev.twinlane.evidence.VenueOrders.State;
@@ -129,7 +129,8 @@ public final class Amendments {
     boolean stuck =
         intent.maxAgeNs() != Order.NEVER_EXPIRES
             && (rejectedNs - intent.causeTimeNs() >= stuckNs
-                || reactions.mayHaveLostALogin(new Span(intent.causeTimeNs() - STUCK_NS, rejectedNs)));
+                || reactions.mayHaveLostALogin(
+                    new Span(intent.causeTimeNs() - STUCK_NS, rejectedNs)));
     return stuck || rejectedNs == reactions.closeNs()
         ? ""
         : "was rejected unsent, while its order rested";

@@ -129,7 +129,8 @@ public final class Takeovers implements Arrivals.Listener {
               ? Math.min(fault.endNs(), longest.toNs()) + 2 * fault.addNs()
               : logons.backNs(login, startNs);
       long servedNs = logons.backNs(login, startNs);
-      if (fault.endNs() != Fault.NEVER && logons.isQuiet(login, new Span(startNs, fault.endNs() + TAKEOVER_NS))) {
+      if (fault.endNs() != Fault.NEVER
+          && logons.isQuiet(login, new Span(startNs, fault.endNs() + TAKEOVER_NS))) {
         servedNs = fault.endNs() + 2 * fault.addNs();
       }
       losses.add(new Span(startNs, Math.min(servedNs, Fault.NEVER - REPLAY_NS) + REPLAY_NS));

@@ -246,7 +246,8 @@ public final class FakeFixMarket {
     }
   }
 
-  private boolean isCrossCancel(FakeFixSession session, FakeFixOrder order, FakeFixMessage request) {
+  private boolean isCrossCancel(
+      FakeFixSession session, FakeFixOrder order, FakeFixMessage request) {
     return crossCancel
         && order.session != session
         && request.type().equals("F")

@@ -1,9 +1,9 @@
 package dev.twinlane.fakes.fix;
 
-import java.util.function.BooleanSupplier;
 import dev.twinlane.io.Environment;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Words what a market tells of its orders. One with no quirks sends as few fields as will do. */

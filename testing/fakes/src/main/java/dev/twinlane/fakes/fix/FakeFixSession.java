@@ -33,6 +33,13 @@ public final class FakeFixSession {
   /** If not empty, it answers each Logon with a Logout that has this text. */
   public String refusal = "";
 
+  /**
+   * It refuses a Logon that asks for a shorter heartbeat, with this text or else without a word.
+   */
+  public int leastHeartbeat = 1;
+
+  public String heartbeatRefusal = "";
+
   /** For how long after a Logout it drops a Logon without a word, as an engine that cleans up. */
   public long windingUpNs;
 
@@ -208,6 +215,13 @@ public final class FakeFixSession {
 
   private boolean logOn(Line line, FakeFixMessage logon, boolean oneLineOnly) {
     if ((oneLineOnly && connected()) || environment.nowNs() < woundUpNs) {
+      return false;
+    }
+    if (logon.whole(108) < leastHeartbeat) {
+      current = line;
+      if (!heartbeatRefusal.isEmpty()) {
+        send("5", "58=" + heartbeatRefusal + "|");
+      }
       return false;
     }
     if (failsOverAtLogon) {

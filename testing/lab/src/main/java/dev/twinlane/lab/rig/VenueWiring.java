@@ -51,7 +51,9 @@ record VenueWiring(Scenario scenario, int number, List<Integer> ports) {
                 .mapToObj(symbol -> scenario.venue().market().instrument(symbols.get(symbol)))
                 .toList())
         .numbered(number)
-        .with(SessionRules.NONE.with(new Failover(terms().rules().evicts(), terms().rules().crossCancel(), false)))
+        .with(
+            SessionRules.NONE.with(
+                new Failover(terms().rules().evicts(), terms().rules().crossCancel(), false)))
         .with(OrderSettings.standard(FixVenues.SELF_TRADE_TAG));
   }
 

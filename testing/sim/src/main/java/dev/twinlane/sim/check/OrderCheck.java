@@ -185,7 +185,10 @@ public final class OrderCheck implements Observer {
   boolean hasCancelOf(Order root, boolean orReplace) {
     return book(root.strategy).intents.tailMap(root.id).values().stream()
         .filter(intent -> intent.sentEpoch != 0 && intent.order.rootId == root.id)
-        .anyMatch(intent -> intent.order.kind == Order.Kind.CANCEL || (orReplace && intent.order.kind == Order.Kind.REPLACE));
+        .anyMatch(
+            intent ->
+                intent.order.kind == Order.Kind.CANCEL
+                    || (orReplace && intent.order.kind == Order.Kind.REPLACE));
   }
 
   private void take(Intent intent) {

@@ -81,6 +81,18 @@ public class Connections {
     return "";
   }
 
+  public String silence(String name) {
+    Login login = state.knownLogin(name);
+    if (login == null) {
+      return "no order login is named " + name;
+    } else if (!login.holding().isOpen()) {
+      return name + " is not open";
+    }
+    effects.onNumbered(login.holding().connection(), new Outgoing.Silence(login.nextOutgoing()));
+    login.disconnect("an operator had its holder fall silent");
+    return "";
+  }
+
   protected String whyItLooksMistaken(Login login, Input.Restart restart, boolean renumbered) {
     if (login.holding().isOpen() && (restart.nextOutgoing() > 0 || renumbered)) {
       return login.name() + " is open, so the venue agrees with its numbers. They stay as they are";

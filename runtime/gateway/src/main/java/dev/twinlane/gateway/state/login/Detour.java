@@ -24,7 +24,12 @@ public final class Detour {
 
   public record Attempt(String order, long sentNs, int tries) {}
 
-  record Saved(boolean allowed, boolean inUse, List<String> due, List<Attempt> underWay, List<String> done) {}
+  record Saved(
+      boolean allowed,
+      boolean inUse,
+      List<String> due,
+      List<Attempt> underWay,
+      List<String> done) {}
 
   Detour(Optional<Saved> saved) {
     saved.ifPresent(
@@ -39,7 +44,13 @@ public final class Detour {
 
   Optional<Saved> saved() {
     return allowed || inUse
-        ? Optional.of(new Saved(allowed, inUse, List.copyOf(due), List.copyOf(underWay.values()), List.copyOf(done)))
+        ? Optional.of(
+            new Saved(
+                allowed,
+                inUse,
+                List.copyOf(due),
+                List.copyOf(underWay.values()),
+                List.copyOf(done)))
         : Optional.empty();
   }
 

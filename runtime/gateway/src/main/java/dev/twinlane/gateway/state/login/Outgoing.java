@@ -44,6 +44,9 @@ public sealed interface Outgoing {
    */
   record Resend(long number, long end, List<Long> requests) implements Outgoing {}
 
+  /** Is no message: the holder is to write and read nothing more, and to leave its socket open. */
+  record Silence(long number) implements Outgoing {}
+
   /** See {@link Word}. */
   record Said(long number, Word word, String argument) implements Outgoing {}
 

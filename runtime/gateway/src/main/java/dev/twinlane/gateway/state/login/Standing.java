@@ -36,7 +36,7 @@ public final class Standing {
           missedNs = one.missedNs;
           lost = one.lost;
           spare = one.spare;
- haltedNs = one.haltedNs;
+          haltedNs = one.haltedNs;
         });
   }
 

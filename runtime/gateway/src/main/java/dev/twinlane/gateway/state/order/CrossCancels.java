@@ -66,7 +66,9 @@ public final class CrossCancels {
   }
 
   private static void noteAll(OrderList orders) {
-    for (LiveOrder order = orders.after(Long.MIN_VALUE); order != null; order = orders.after(order.root.id)) {
+    for (LiveOrder order = orders.after(Long.MIN_VALUE);
+        order != null;
+        order = orders.after(order.root.id)) {
       note(order);
     }
   }
@@ -77,7 +79,9 @@ public final class CrossCancels {
     }
     Detour detour = order.login.detour;
     String name = order.ids.get(0);
-    return !detour.underWay.containsKey(name) && !detour.done.contains(name) && detour.due.add(name);
+    return !detour.underWay.containsKey(name)
+        && !detour.done.contains(name)
+        && detour.due.add(name);
   }
 
   /** A refused cancel keeps its place in the window, so a venue that refuses all gets few. */
@@ -85,8 +89,11 @@ public final class CrossCancels {
     Detour detour = lost.detour;
     Login carrier;
     while ((carrier = carrierFor(lost)) != null) {
-      Detour.Attempt oldest = detour.underWay.isEmpty() ? null : detour.underWay.values().iterator().next();
-      if (oldest != null && state.timeNs() - oldest.sentNs() > RETRY_NS && !carrier.hearing.isStalled(state.timeNs())) {
+      Detour.Attempt oldest =
+          detour.underWay.isEmpty() ? null : detour.underWay.values().iterator().next();
+      if (oldest != null
+          && state.timeNs() - oldest.sentNs() > RETRY_NS
+          && !carrier.hearing.isStalled(state.timeNs())) {
         detour.underWay.remove(oldest.order());
         cancel(oldest.order(), oldest.tries(), carrier);
       } else if (!detour.due.isEmpty() && detour.underWay.size() < Login.WINDOW) {

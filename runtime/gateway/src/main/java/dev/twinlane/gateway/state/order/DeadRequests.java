@@ -1,10 +1,10 @@
 package dev.twinlane.gateway.state.order;
 
+import dev.twinlane.api.Reason;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.login.AwaitedRequest;
 import dev.twinlane.gateway.state.login.Login;
 import dev.twinlane.wire.Order;
-import dev.twinlane.api.Reason;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.IntHashSet;
@@ -31,12 +31,15 @@ public final class DeadRequests {
 
   public void onOpened(Login login, List<AwaitedRequest> dead) {
     int rate = login.throttle.rate();
-    if (state.version() < 5 || (rate > 0 && (dead.size() > rate / 4 || !login.throttle.isHalfFree()))) {
+    if (state.version() < 5
+        || (rate > 0 && (dead.size() > rate / 4 || !login.throttle.isHalfFree()))) {
       router.giveBack(dead);
       return;
     }
     IntHashSet goingBack = new IntHashSet();
-    dead.stream().filter(one -> !mayGoAgain(one)).forEach(one -> goingBack.add(one.order().root.strategy));
+    dead.stream()
+        .filter(one -> !mayGoAgain(one))
+        .forEach(one -> goingBack.add(one.order().root.strategy));
     List<AwaitedRequest> again = new ArrayList<>();
     List<AwaitedRequest> back = new ArrayList<>();
     dead.forEach(one -> (goingBack.contains(one.order().root.strategy) ? back : again).add(one));
@@ -59,8 +62,12 @@ public final class DeadRequests {
         && !order.chainBroken
         && !order.cannotBeSized(intent)
         && (intent.kind != Order.Kind.NEW || order.rests())
-        && (intent.linked || !Order.tooOldToSend(timeNs - intent.causeTimeNs + order.login.writeDelayNs(), intent.maxAgeNs))
-        && Objection.to(state, book.trackOf(order), intent, intent.kind == Order.Kind.NEW ? null : order) == null;
+        && (intent.linked
+            || !Order.tooOldToSend(
+                timeNs - intent.causeTimeNs + order.login.writeDelayNs(), intent.maxAgeNs))
+        && Objection.to(
+                state, book.trackOf(order), intent, intent.kind == Order.Kind.NEW ? null : order)
+            == null;
   }
 
   private void numberAgain(LiveOrder order, LiveOrder.Request request) {
@@ -69,7 +76,12 @@ public final class DeadRequests {
       return;
     }
     StrategyTrack.Refusal refusal =
-        new StrategyTrack.Refusal(request.intentId(), OrderBytes.of(request.intent()), request.epoch(), Reason.NONE, "its order has ended");
+        new StrategyTrack.Refusal(
+            request.intentId(),
+            OrderBytes.of(request.intent()),
+            request.epoch(),
+            Reason.NONE,
+            "its order has ended");
     book.trackOf(order).refusals.put(refusal.id(), refusal);
   }
 }

@@ -378,7 +378,8 @@ public class Router {
     if (order != null && watchesForStuckChanges()) {
       StuckChanges.Obstacle obstacle = stuck.toStepAsideFor(track, intent, order);
       if (obstacle != null) {
-        boolean ends = intent.kind == Order.Kind.CANCEL || obstacle == StuckChanges.Obstacle.LOGIN_LOST;
+        boolean ends =
+            intent.kind == Order.Kind.CANCEL || obstacle == StuckChanges.Obstacle.LOGIN_LOST;
         if (ends && order.vanishedNs == 0) {
           doom(order);
         }

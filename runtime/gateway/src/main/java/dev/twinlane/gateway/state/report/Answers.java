@@ -1,6 +1,5 @@
 package dev.twinlane.gateway.state.report;
 
-import dev.twinlane.gateway.state.order.CrossCancels;
 import dev.twinlane.gateway.state.Effects;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.Input;
@@ -10,6 +9,7 @@ import dev.twinlane.gateway.state.login.Login;
 import dev.twinlane.gateway.state.login.Outgoing;
 import dev.twinlane.gateway.state.order.Agenda;
 import dev.twinlane.gateway.state.order.Book;
+import dev.twinlane.gateway.state.order.CrossCancels;
 import dev.twinlane.gateway.state.order.LiveOrder;
 import dev.twinlane.gateway.state.order.LiveOrder.Request;
 import dev.twinlane.gateway.state.order.Router;
@@ -86,7 +86,8 @@ public class Answers {
   /** The order's own login may repeat the answer, in its place among that order's reports. */
   private void onCrossAnswer(Login login, Execution news) {
     LiveOrder order = find(login, news);
-    boolean inItsPlace = order != null && login == order.login && news.kind() == Execution.Kind.CANCELLED;
+    boolean inItsPlace =
+        order != null && login == order.login && news.kind() == Execution.Kind.CANCELLED;
     if (order != null && (inItsPlace || router.crossCancels.onAnswer(order, news))) {
       read(login, news, order, null);
     }
