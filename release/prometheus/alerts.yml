@@ -128,6 +128,12 @@ groups:
         annotations:
           summary: "{{ $labels.subject }}: Read its last output, and start it again."
           runbook: docs/runbook.md#nodeunreachable
+      - alert: DropCopyDiffers
+        expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="DropCopyDiffers"})
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.subject }}: Ask the broker about the fill that the text names."
+          runbook: docs/runbook.md#dropcopydiffers
       - alert: DeskSilent
         expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="DeskSilent"})
         labels: {severity: warning}

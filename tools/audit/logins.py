@@ -19,6 +19,8 @@ REPLAY_S = 1.0
 RECONNECTION_S = 7.0
 # New orders avoid a login that has been silent for this long.
 SILENCE_S = 0.1
+# How the names of the logins for data and for drop copies begin.
+NO_ORDERS = ("DATA", "COPY")
 
 
 @dataclass(frozen=True)
@@ -60,7 +62,7 @@ def _keeps_its_sockets(record: Record, time: float) -> bool:
 def _reopened(record: Record, time: float, limit: float) -> float:
     """When the reports behind each order login's next Logon were in, or a limit had passed."""
     logons: dict[str, float] = {}
-    for row in (r for r in record.logins if r["event"] == "logon" and not r["login"].startswith("DATA")):  # fmt: skip
+    for row in (r for r in record.logins if r["event"] == "logon" and not r["login"].startswith(NO_ORDERS)):  # fmt: skip
         at = seconds(row["time_ns"])
         logons[row["login"]] = min(logons.get(row["login"], math.inf), at if at > time else math.inf)
     return min(time + limit, max(logons.values()) + REPLAY_S)
@@ -115,7 +117,7 @@ def lost_logins_return(record: Record) -> Iterator[str]:
 def _holders(record: Record, time: float) -> dict[str, str]:
     """The site of each order login that the venue had on."""
     known = (row for row in record.logins if seconds(row["time_ns"]) < time)
-    last = {row["login"]: row for row in known if not row["login"].startswith("DATA")}
+    last = {row["login"]: row for row in known if not row["login"].startswith(NO_ORDERS)}
     return {name: r["site"] for name, r in last.items() if r["event"] == "logon" and r["site"]}
 
 

@@ -61,7 +61,8 @@ class Scenario:
     def with_drawn_offers(self) -> Scenario:
         """Its seed decides what the FIX venue offers against a silent site."""
         rng = random.Random(f"offers {self.seed}")
-        offers = {"takeover": rng.choice(["busy", "evicts"]), "cross_cancel": rng.random() < 0.5}
+        offers: dict[str, str | bool] = {"takeover": rng.choice(["busy", "evicts"])}
+        offers |= {key: rng.random() < 0.5 for key in ("cross_cancel", "drop_copy")}
         return replace(self, tables={**self.tables, "exchange": {**self.tables["exchange"], **offers}})
 
     def with_surprises(self) -> Scenario:

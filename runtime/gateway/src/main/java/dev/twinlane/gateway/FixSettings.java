@@ -64,7 +64,8 @@ public record FixSettings(
     checkNames("CompID", List.of(target));
     checkNames(
         "login",
-        Stream.concat(logins.stream(), dataLogins.stream())
+        Stream.of(logins, dataLogins, session.failover().dropCopyLogins())
+            .flatMap(List::stream)
             .map(login -> plain(name, login))
             .toList());
     checkNames("symbol", symbols.stream().map(symbol -> plain(name, symbol.name())).toList());
@@ -113,19 +114,25 @@ public record FixSettings(
   /** Returns the logins for orders, and then those that once were. */
   public List<String> loginsWithRetired() {
     return Stream.concat(logins.stream(), ownSettings.stream().map(LoginSettings::name))
-        .filter(login -> !dataLogins.contains(login))
+        .filter(login -> !dataLogins.contains(login) && !dropCopyLogins().contains(login))
         .distinct()
         .toList();
   }
 
-  /** Returns the logins that are listed, for orders and for data. */
+  /** Returns the logins that are listed, for orders, for data and for drop copies. */
   public List<String> loginsInUse() {
-    return Stream.concat(logins.stream(), dataLogins.stream()).toList();
+    return Stream.of(logins, dataLogins, dropCopyLogins()).flatMap(List::stream).toList();
+  }
+
+  public List<String> dropCopyLogins() {
+    return session.failover().dropCopyLogins();
   }
 
   /** Returns every login that may connect. */
   public List<String> allLogins() {
-    return Stream.concat(loginsWithRetired().stream(), dataLogins.stream()).toList();
+    return Stream.of(loginsWithRetired(), dataLogins, dropCopyLogins())
+        .flatMap(List::stream)
+        .toList();
   }
 
   public List<ByteStream.Target> addresses(String login, Site site, Passwords secrets) {

@@ -123,8 +123,12 @@ public sealed interface GatewayControl {
       @Since(8) List<Cover> covers)
       implements GatewayControl {}
 
-  /** What decides the cost of a silent site at one venue. */
-  record Cover(boolean evicts, boolean crossCancel, int heartbeatSeconds) {}
+  /**
+   * What decides the cost of a silent site at one venue.
+   *
+   * @param difference how a drop copy at this member has lately differed from the books, or empty
+   */
+  record Cover(boolean evicts, boolean crossCancel, int heartbeatSeconds, String difference) {}
 
   /** How far a login is. */
   enum LoginStage {
@@ -156,7 +160,12 @@ public sealed interface GatewayControl {
       long nextIncoming,
       int unanswered,
       boolean hasOrders,
-      boolean failsHere) {}
+      boolean failsHere,
+      @Since(8) boolean forCopies) {
+    public boolean forOrders() {
+      return !forData && !forCopies;
+    }
+  }
 
   /** A request whose fate is unknown. */
   record Overdue(String clientOrderId, int strategy, String login, long sentNs) {}

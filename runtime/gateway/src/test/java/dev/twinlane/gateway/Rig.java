@@ -106,6 +106,10 @@ final class Rig {
     venue = world.start(VENUE, FakeFixVenue::new);
     venue.agent().evicts = rules.failover().evicts();
     venue.agent().market.crossCancel = rules.failover().crossCancel();
+    rules
+        .failover()
+        .dropCopyLogins()
+        .forEach(login -> market().dropCopy.logins.add(session(login)));
     others = more.stream().map(one -> world.start(one.host(), FakeFixVenue::new)).toList();
     venues = Stream.concat(Stream.of(settings.with(rules)), more.stream()).toList();
     world.start(Names.WITNESS, env -> new Witness(env, config));

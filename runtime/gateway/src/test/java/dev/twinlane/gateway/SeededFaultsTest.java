@@ -71,7 +71,10 @@ class SeededFaultsTest {
   @MethodSource("fewerSeeds")
   void theyHoldAtAVenueThatHelpsWithASilentSite(long seed) {
     Trial trial =
-        new Trial(seed, SessionRules.NONE.with(new Failover(seed % 10 == 0, true, false)));
+        new Trial(
+            seed,
+            SessionRules.NONE.with(new Failover(seed % 10 == 0, true, false, List.of("C1", "C2"))));
+    trial.rig.market().dropCopy.faultRatio = 0.003;
     trial.play();
     trial.settle();
     trial.judge();

@@ -75,7 +75,7 @@ public record FixPlan(
         dice.oneIn(4) ? (int) dice.anyScale(100, 400) : 0,
         quirks,
         Plan.SYMBOLS,
-        new Failover(dice.oneIn(2), dice.oneIn(2), false));
+        new Failover(dice.oneIn(2), dice.oneIn(2), false, names("COPY", dice.between(0, 2))));
   }
 
   /**
@@ -97,6 +97,12 @@ public record FixPlan(
 
   private FixSettings settings(int number, String node, String suffix) {
     int first = VenueSymbols.first(number);
+    Failover offers =
+        new Failover(
+            failover.evicts(),
+            failover.crossCancel(),
+            false,
+            failover.dropCopyLogins().stream().map(login -> login + suffix).toList());
     return new FixSettings(
             node,
             node,
@@ -110,8 +116,7 @@ public record FixPlan(
                 .mapToObj(Instrument::numbered)
                 .toList())
         .with(
-            new SessionRules(rate, List.of(), List.of(), TradingCalendar.NONE, false)
-                .with(failover))
+            new SessionRules(rate, List.of(), List.of(), TradingCalendar.NONE, false).with(offers))
         .numbered(number);
   }
 

@@ -59,6 +59,10 @@ final class FixVenueNode {
     venue = new FakeFixVenue(store);
     venue.oneLineOnly = plan.oneLineOnly();
     venue.market.crossCancel = plan.failover().crossCancel();
+    plan.failover()
+        .dropCopyLogins()
+        .forEach(login -> venue.market.dropCopy.logins.add(venue.session(login)));
+    venue.market.dropCopy.faultRatio = 0.002;
     venue.evicts = plan.failover().evicts();
     venue.market.sessionRejectRatio = plan.sessionRejectRatio();
     venue.market.rejectRatio = market.rejectRatio();

@@ -138,7 +138,7 @@ final class Recalling {
     unconfirmed.remove(node(site));
     confirmedLast = site;
     uncancelled = status.uncancelled();
-    if (status.logins().stream().allMatch(login -> login.forData() || isOnlyAt(site, login))) {
+    if (status.logins().stream().allMatch(login -> !login.forOrders() || isOnlyAt(site, login))) {
       unconfirmed.clear();
     } else if (!unconfirmed.isEmpty() && inReach.test(node(site.other()))) {
       ask(site, new GatewayControl.GetStatus());

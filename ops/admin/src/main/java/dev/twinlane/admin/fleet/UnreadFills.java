@@ -46,7 +46,7 @@ record UnreadFills(List<LoginStatus> logins) {
   private Stream<LoginStatus> at(int[] symbols) {
     int venues = VenueSymbols.venuesOf(symbols);
     return logins.stream()
-        .filter(login -> !login.forData() && VenueSymbols.isAmong(login.venue(), venues));
+        .filter(login -> login.forOrders() && VenueSymbols.isAmong(login.venue(), venues));
   }
 
   private static String describe(LoginStatus login, String state, String cure) {

@@ -11,6 +11,7 @@ import dev.twinlane.node.admin.StatusMessage.StrategyStatus;
 import dev.twinlane.wire.Topology;
 import dev.twinlane.wire.VenueSymbols;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -30,7 +31,7 @@ public final class GatewayHealth {
   /**
    * One login at a venue.
    *
-   * @param use "orders" or "data"
+   * @param use "orders", "data" or "copies"
    * @param stage "idle", "connecting", "open", "silent" or "stopped"
    * @param holder the site that has its socket, or empty
    * @param problem why it is not open, or empty
@@ -48,10 +49,12 @@ public final class GatewayHealth {
       boolean hasOrders) {}
 
   private final boolean exists;
+  private final List<GatewayControl.Status> members;
   private final GatewayControl.@Nullable Status status;
 
   GatewayHealth(Topology topology, Survey survey) {
     exists = topology.hasGateway();
+    members = List.copyOf(survey.gateways().values());
     status = survey.gateway().orElse(null);
   }
 
@@ -62,7 +65,7 @@ public final class GatewayHealth {
                 new Login(
                     venues().get(login.venue()),
                     login.name(),
-                    login.forData() ? "data" : "orders",
+                    login.forData() ? "data" : login.forCopies() ? "copies" : "orders",
                     login.stage().name().toLowerCase(Locale.ROOT),
                     login.holder(),
                     login.stage() == LoginStage.OPEN ? "" : login.problem(),
@@ -78,22 +81,38 @@ public final class GatewayHealth {
     Map<String, String> costs = new LinkedHashMap<>();
     List<GatewayControl.Cover> covers = status == null ? List.of() : status.covers();
     for (int venue = 0; venue < covers.size(); venue++) {
-      costs.put(venues().get(venue), cost(covers.get(venue), loginsAt(venue, false).count() > 1));
+      int number = venue;
+      long copyingSites =
+          statuses().stream()
+              .filter(
+                  login ->
+                      login.venue() == number
+                          && login.forCopies()
+                          && login.stage() == LoginStage.OPEN)
+              .map(LoginStatus::holder)
+              .distinct()
+              .count();
+      costs.put(
+          venues().get(venue),
+          cost(covers.get(venue), loginsAt(venue, false).count() > 1, copyingSites > 1));
     }
     return costs;
   }
 
-  private static String cost(GatewayControl.Cover cover, boolean hasSpare) {
+  private static String cost(GatewayControl.Cover cover, boolean hasSpare, boolean copied) {
     if (cover.evicts()) {
       return "the other site takes its logins over after one failure timeout";
     }
     String held =
         "the venue keeps its login for about %d s. Meanwhile "
             .formatted(3 * cover.heartbeatSeconds());
+    String fills = copied ? "fills come by drop copy" : "fills there go unseen";
     return !hasSpare
-        ? held + "nothing trades or can be cancelled, and fills go unseen"
+        ? held + "nothing trades or can be cancelled, and " + fills
         : held
-            + "a strategy with a request in doubt there waits, fills there go unseen, and orders there "
+            + "a strategy with a request in doubt there waits, "
+            + fills
+            + ", and orders there "
             + (cover.crossCancel() ? "are cancelled through another login" : "cannot be cancelled");
   }
 
@@ -103,8 +122,7 @@ public final class GatewayHealth {
     for (int venue = 0;
         status != null && status.version() >= 5 && venue < venues().size();
         venue++) {
-      List<LoginStatus> wanted =
-          loginsAt(venue, false).filter(GatewayHealth::isWantedForOrders).toList();
+      List<LoginStatus> wanted = loginsAt(venue, false).filter(GatewayHealth::isWanted).toList();
       for (Site site : Site.values()) {
         List<LoginStatus> held =
             wanted.stream().filter(one -> one.holder().equals(site.label())).toList();
@@ -194,8 +212,7 @@ public final class GatewayHealth {
     for (LoginStatus login : status.logins()) {
       // One login for data is enough, and none is needed while the market is closed.
       boolean needed =
-          isWantedForOrders(login)
-              || (login.forData() && status.open() && lacks(login.venue(), true));
+          isWanted(login) || (login.forData() && status.open() && lacks(login.venue(), true));
       if (login.stage() == LoginStage.STOPPED) {
         alerts.add(
             Alert.of(AlertKind.LOGIN_STOPPED, login.name(), at(login.venue()) + login.problem()));
@@ -218,6 +235,7 @@ public final class GatewayHealth {
               .formatted(status.keptReports(), GatewayControl.MOST_KEPT_REPORTS);
       alerts.add(Alert.of(AlertKind.REPORTS_UNLOGGED, "gateway", text));
     }
+    alerts.addAll(copyAlerts());
     long daysLeft = TimeUnit.NANOSECONDS.toDays(status.calendarEndsNs() - status.timeNs());
     if (status.calendarEndsNs() > 0 && daysLeft < CALENDAR_WARNING_DAYS) {
       String text =
@@ -250,7 +268,23 @@ public final class GatewayHealth {
     return alerts;
   }
 
-  private static boolean isWantedForOrders(LoginStatus login) {
+  /** Each member knows only of the drop copies that it holds. */
+  private Collection<Alert> copyAlerts() {
+    Map<String, Alert> byVenue = new LinkedHashMap<>();
+    for (GatewayControl.Status member : members) {
+      for (int venue = 0; venue < member.covers().size(); venue++) {
+        String name = member.venues().get(venue);
+        String text = member.covers().get(venue).difference();
+        if (!text.isEmpty()) {
+          byVenue.put(name, Alert.of(AlertKind.DROP_COPY_DIFFERS, name, text));
+        }
+      }
+    }
+    return byVenue.values();
+  }
+
+  /** A login for data is wanted only in turns. */
+  private static boolean isWanted(LoginStatus login) {
     return !login.forData() && login.stage() != LoginStage.IDLE;
   }
 
@@ -262,7 +296,7 @@ public final class GatewayHealth {
 
   private Stream<LoginStatus> loginsAt(int venue, boolean forData) {
     return statuses().stream()
-        .filter(login -> login.venue() == venue && login.forData() == forData);
+        .filter(login -> login.venue() == venue && (forData ? login.forData() : login.forOrders()));
   }
 
   private List<String> venues() {

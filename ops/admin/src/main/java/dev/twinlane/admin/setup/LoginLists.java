@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 
 /** Reads a venue's lists of logins, with the addresses, the target and the tags of each. */
 final class LoginLists {
-  static final String KEYS = "host,port,north,south,target,logins,data_logins";
+  static final String KEYS = "host,port,north,south,target,logins,data_logins,drop_copy_logins";
 
   private static final String ENTRY_KEYS =
       "name,sender,target,north,south,logon_tags,header_tags,north_tags,south_tags";
@@ -28,6 +28,7 @@ final class LoginLists {
 
   final List<String> forOrders;
   final List<String> forData;
+  final List<String> forCopies;
 
   private final Section venue;
   private final Naming naming;
@@ -46,6 +47,10 @@ final class LoginLists {
             : Optional.empty();
     forOrders = read("logins");
     forData = hasFeed || !hasData(venue) ? List.of() : read("data_logins");
+    forCopies =
+        venue.namesOrTables("drop_copy_logins", "name").isEmpty()
+            ? List.of()
+            : read("drop_copy_logins");
   }
 
   static boolean hasData(Section venue) {
@@ -85,7 +90,11 @@ final class LoginLists {
     before.ifPresent(
         was ->
             was.loginsWithRetired().stream()
-                .filter(name -> !forOrders.contains(name) && !forData.contains(name))
+                .filter(
+                    name ->
+                        !forOrders.contains(name)
+                            && !forData.contains(name)
+                            && !forCopies.contains(name))
                 .forEach(name -> own.add(was.settingsOf(name))));
     return own;
   }
@@ -180,6 +189,10 @@ final class LoginLists {
           !is.dataLogins().contains(login),
           "data_logins",
           login + " has been a login for orders, and cannot become one for data");
+      table.require(
+          !is.dropCopyLogins().contains(login),
+          "drop_copy_logins",
+          login + " has been a login for orders, and cannot become one for drop copies");
       table.require(
           sender.equals(is.settingsOf(login).sender()),
           "logins",

@@ -34,7 +34,7 @@ final class SessionTable {
 
   private SessionTable() {}
 
-  static SessionRules read(Section venue, String pricesFrom) {
+  static SessionRules read(Section venue, String pricesFrom, List<String> dropCopyLogins) {
     venue.require(
         !venue.flag("reset_on_logon", false),
         "reset_on_logon",
@@ -51,14 +51,15 @@ final class SessionTable {
         venue.duration("logon_gap", 0, LONGEST_LOGON_GAP_NS, 0),
         venue.flag("forgets_session_messages", false),
         pricesFrom,
-        failover(venue));
+        failover(venue, dropCopyLogins));
   }
 
-  private static Failover failover(Section venue) {
+  private static Failover failover(Section venue, List<String> dropCopyLogins) {
     boolean evicts =
         venue.has("takeover")
             && venue.choice("takeover", List.of("busy", "evicts")).equals("evicts");
-    return new Failover(evicts, venue.flag("cross_cancel", false), !venue.has("heartbeat"));
+    return new Failover(
+        evicts, venue.flag("cross_cancel", false), !venue.has("heartbeat"), dropCopyLogins);
   }
 
   private static FixVersion version(Section venue) {

@@ -133,7 +133,7 @@ final class VenueTable {
         instruments(table, name, symbols(table, symbolNames)),
         table.has("trust") ? certificates(table) : "",
         OrderKeys.read(table),
-        SessionTable.read(table, pricesFrom(top, name)),
+        SessionTable.read(table, pricesFrom(top, name), logins.forCopies),
         logins.ownSettings(before.stream().filter(was -> was.name().equals(name)).findAny()));
   }
 

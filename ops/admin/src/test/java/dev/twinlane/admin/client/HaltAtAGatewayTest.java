@@ -69,7 +69,7 @@ class HaltAtAGatewayTest extends ScriptedNodes {
   private static GatewayControl login(LoginStage stage, Site holder, Uncancelled... resting) {
     var login =
         new GatewayControl.LoginStatus(
-            0, "A", false, stage, holder.label(), "", 1, 1, 0, false, false);
+            0, "A", false, stage, holder.label(), "", 1, 1, 0, false, false, false);
     return new GatewayControl.Status(
         MEMBER,
         true,

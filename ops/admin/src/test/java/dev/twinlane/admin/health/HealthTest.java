@@ -46,6 +46,7 @@ class HealthTest {
   private int keptReports;
   private List<Uncancelled> uncancelled = List.of();
   private long calendarEndsNs;
+  private String difference = "";
   private List<GatewayState.Held> held = List.of();
 
   @Test
@@ -140,7 +141,7 @@ class HealthTest {
   private static GatewayControl.LoginStatus login(
       String name, boolean forData, LoginStage stage, boolean fails) {
     return new GatewayControl.LoginStatus(
-        0, name, forData, stage, "south", "why", 1, 1, 0, false, fails);
+        0, name, forData, stage, "south", "why", 1, 1, 0, false, fails, false);
   }
 
   private List<String> throughGateway(
@@ -174,7 +175,16 @@ class HealthTest {
         calendarEndsNs,
         Versions.OWN.newest(),
         uncancelled,
-        List.of(new GatewayControl.Cover(false, true, 30)));
+        List.of(new GatewayControl.Cover(false, true, 30, difference)));
+  }
+
+  @Test
+  void aDropCopyThatDiffersRaisesAnAlertAndStopsNothing() {
+    lanes.put("south.log/0", lane("leader", 9, "", strategy(true, true, "")));
+    difference = "it shows a fill";
+    assertThat(String.join("\n", throughGateway(LoginStage.OPEN, LoginStage.OPEN)))
+        .startsWith("READY")
+        .containsPattern("DropCopyDiffers.*it shows a fill");
   }
 
   @Test

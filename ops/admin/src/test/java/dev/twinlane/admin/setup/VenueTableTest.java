@@ -8,6 +8,7 @@ import dev.twinlane.admin.backup.CopiedSymbols;
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.admin.fleet.Spec;
 import dev.twinlane.feed.FeedSettings;
+import dev.twinlane.gateway.Failover;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.LoginSettings;
 import dev.twinlane.gateway.Passwords;
@@ -222,6 +223,21 @@ class VenueTableTest {
 
     assertThat(venue.fieldNames()).toIterable().hasSize(13);
     assertThat(venue.get("session").fieldNames()).toIterable().hasSize(5);
+  }
+
+  @Test
+  void whatAVenueOffersAgainstASilentSiteIsKeptWithTheCluster() throws IOException {
+    String offers = "takeover = 'evicts'\ncross_cancel = true\ndrop_copy_logins = ['COPY1']";
+    ClusterConfig config = apply(TOML.replace("heartbeat = \"1s\"", offers)).config();
+
+    assertThat(config.venues().get(0).session().failover())
+        .isEqualTo(new Failover(true, true, true, List.of("COPY1")));
+    assertThat(ClusterFiles.read(directory.resolve("prod"))).isEqualTo(config);
+    String turned =
+        TOML.replace("heartbeat = \"1s\"", "drop_copy_logins = ['ORDERS2']")
+            .replace(", \"ORDERS2\"]", "]");
+    assertThatThrownBy(() -> apply(turned))
+        .hasMessageContaining("cannot become one for drop copies");
   }
 
   @Test

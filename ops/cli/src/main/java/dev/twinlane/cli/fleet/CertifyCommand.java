@@ -27,6 +27,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -118,7 +119,8 @@ public final class CertifyCommand extends RolloutCommand {
     deploy(desk, name, false);
     try {
       tryOrders(desk);
-      for (String login : venue.logins()) {
+      for (String login :
+          Stream.concat(venue.logins().stream(), venue.dropCopyLogins().stream()).toList()) {
         judge("TAKEOVER_" + login, survivesTakeover(desk, login));
       }
     } finally {

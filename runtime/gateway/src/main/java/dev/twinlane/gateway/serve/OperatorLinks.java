@@ -180,9 +180,13 @@ public final class OperatorLinks implements LinkHandler {
   }
 
   private GatewayControl.Cover cover(FixSettings venue) {
+    LoginHolder holder = holders.get(venue.number());
     Failover failover = venue.session().failover();
     return new GatewayControl.Cover(
-        failover.evicts(), failover.crossCancel(), holders.get(venue.number()).heartbeatSeconds());
+        failover.evicts(),
+        failover.crossCancel(),
+        holder.heartbeatSeconds(),
+        holder.copyDifference());
   }
 
   private GatewayControl.LoginStatus status(Login login) {
@@ -202,7 +206,8 @@ public final class OperatorLinks implements LinkHandler {
         login.nextIncoming(),
         login.requests.count(),
         login.hasOrders(),
-        !holder.problem(login.name()).isEmpty());
+        !holder.problem(login.name()).isEmpty(),
+        login.standing.isDropCopy);
   }
 
   private GatewayControl.LoginStatus status(FixSettings venue, String name, Feed feed) {
@@ -222,6 +227,7 @@ public final class OperatorLinks implements LinkHandler {
           0,
           0,
           false,
+          false,
           false);
     }
     String local = holders.get(venue.number()).dataProblem();
@@ -237,7 +243,8 @@ public final class OperatorLinks implements LinkHandler {
         0,
         0,
         false,
-        !local.isEmpty());
+        !local.isEmpty(),
+        false);
   }
 
   /** A failure to dial never gets into the log, so only this site knows of it. */

@@ -6,13 +6,14 @@ import dev.twinlane.gateway.state.Input;
 import dev.twinlane.gateway.state.login.Holding;
 import dev.twinlane.gateway.state.login.Login;
 import dev.twinlane.gateway.state.login.LoginChoice;
-import dev.twinlane.gateway.state.login.Spread;
 import dev.twinlane.io.Site;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * A site's {@link LoginSlot}s at one venue, and when it gives a login up: in maintenance, to spread
@@ -25,13 +26,10 @@ public final class LoginHolder {
    */
   public static final long MOVE_GAP_NS = 200_000_000L;
 
-  /** How long the other site must have been back before it is offered a login. */
-  private static final long FIRST_OFFER_NS = Connection.SECOND_NS;
-
   /** A login that comes back in maintenance may have orders, so it stays for longer. */
   private static final long MAINTENANCE_GAP_NS = 5 * Connection.SECOND_NS;
 
-  private static final long LONGEST_OFFER_GAP_NS = 600 * Connection.SECOND_NS;
+  static final long LONGEST_OFFER_GAP_NS = 600 * Connection.SECOND_NS;
 
   private final SiteContext context;
   private final Site site;
@@ -39,6 +37,8 @@ public final class LoginHolder {
   private final LoginSlot dataSlot;
   private final List<LoginSlot> slots = new ArrayList<>();
   private final Heartbeats heartbeats;
+  private final List<DropCopy> dropCopies = new ArrayList<>();
+  private final List<Handback> handbacks;
   private final Lateness lateness = new Lateness();
   private final LoginSlot.Dialling dialling;
   private final List<Route> dataRoutes;
@@ -48,10 +48,9 @@ public final class LoginHolder {
 
   private int dataDials;
   private boolean otherIsDown;
-  private int heldThere;
   private int nextToLeave;
   private long offerAtNs;
-  private long offerGapNs = FIRST_OFFER_NS;
+  private long offerGapNs = MAINTENANCE_GAP_NS;
 
   /**
    * The follower learns of a commit first, so the first order login is at home there. The data is
@@ -65,16 +64,19 @@ public final class LoginHolder {
     Site home = usualLeader;
     for (String login : new TreeSet<>(context.venue().loginsWithRetired())) {
       home = context.venue().logins().contains(login) ? home.other() : home;
-      Route route = new Route(context, login, site, heartbeats);
-      Replay replay = new Replay();
-      orderSlots.put(
-          login,
-          new LoginSlot(
-              dialling,
-              home,
-              state -> state.holding(login),
-              last -> new OrderConnection(context, route, replay, last.problem())));
+      addSlot(login, home, context.proposer()::propose);
     }
+    home = usualLeader;
+    for (String login : context.venue().dropCopyLogins()) {
+      home = home.other();
+      DropCopy copy = new DropCopy(context, login);
+      dropCopies.add(copy);
+      addSlot(login, home, copy::hold);
+    }
+    handbacks =
+        Stream.of(context.venue().logins(), context.venue().dropCopyLogins())
+            .map(logins -> new Handback(site, logins, orderSlots))
+            .toList();
     dataRoutes =
         context.venue().dataLogins().stream()
             .map(name -> new Route(context, name, site, new Heartbeats(context.venue())))
@@ -87,6 +89,18 @@ public final class LoginHolder {
             this::dialData);
     slots.addAll(orderSlots.values());
     slots.add(dataSlot);
+  }
+
+  private void addSlot(String login, Site home, Consumer<Input> inTurn) {
+    Route route = new Route(context, login, site, heartbeats);
+    Replay replay = new Replay();
+    orderSlots.put(
+        login,
+        new LoginSlot(
+            dialling,
+            home,
+            state -> state.holding(login),
+            last -> new OrderConnection(context, route, replay, last.problem(), inTurn)));
   }
 
   /** The data logins take turns, since the venue may still count the last one as connected. */
@@ -112,8 +126,8 @@ public final class LoginHolder {
   public void poll(GatewayState state, List<Site> nowInMaintenance, long nowNs) {
     if (!dialling.inMaintenance.equals(nowInMaintenance)) {
       dialling.inMaintenance = nowInMaintenance;
-      offerGapNs = nowInMaintenance.contains(site) ? MAINTENANCE_GAP_NS : FIRST_OFFER_NS;
-      offerAtNs = nowNs + (dialling.inMaintenance.contains(site) ? 2 * MOVE_GAP_NS : offerGapNs);
+      offerGapNs = MAINTENANCE_GAP_NS;
+      offerAtNs = nowNs + 2 * MOVE_GAP_NS;
       nextToLeave = 0;
     }
     boolean maySeize = otherIsDown && state.version() >= Input.Seize.SINCE;
@@ -130,10 +144,16 @@ public final class LoginHolder {
         giveWayIfUnheard(slot, login, state);
       }
     }
-    if (isAvailable(site.other(), state) && dialling.inMaintenance.contains(site)) {
+    for (DropCopy copy : dropCopies) {
+      copy.poll(state, nowNs);
+    }
+    boolean available = isAvailable(site.other(), state);
+    boolean inMaintenance = dialling.inMaintenance.contains(site);
+    if (available && inMaintenance) {
       giveUp(state, nowNs);
-    } else if (!dialling.inMaintenance.contains(site)) {
-      spread(state, nowNs);
+    }
+    for (Handback handback : handbacks) {
+      handback.poll(state, available && !inMaintenance, nowNs);
     }
   }
 
@@ -199,39 +219,6 @@ public final class LoginHolder {
     offerAtNs = nowNs + offerGapNs;
   }
 
-  /**
-   * A site that holds more than its share of the logins gives up one that has no orders. If the
-   * other site cannot take it, it comes back, and is offered less and less often.
-   */
-  private void spread(GatewayState state, long nowNs) {
-    int here = 0;
-    int there = 0;
-    LoginSlot offered = null;
-    for (Login login : state.loginsAt(context.venue().number())) {
-      LoginSlot slot = orderSlots.get(login.name());
-      if (slot == null || !login.holding().isOpen() || login.isRetired()) {
-        continue;
-      } else if (login.holding().isAt(site)) {
-        here++;
-        offered =
-            !login.hasOrders() && (offered == null || login.standing.isSpare()) ? slot : offered;
-      } else {
-        there++;
-      }
-    }
-    boolean available = isAvailable(site.other(), state);
-    offerGapNs = there > heldThere || !available ? FIRST_OFFER_NS : offerGapNs;
-    if (here <= Spread.shareOf(context.venue().logins().size()) || !available) {
-      offerAtNs = nowNs + offerGapNs;
-    } else if (there > heldThere) {
-      offerAtNs = nowNs + MOVE_GAP_NS;
-    } else if (nowNs >= offerAtNs && offered != null && offered.connection != null) {
-      offered.connection.leave();
-      offerLater(nowNs);
-    }
-    heldThere = there;
-  }
-
   public void closeAll() {
     slots.forEach(LoginSlot::close);
   }
@@ -239,6 +226,15 @@ public final class LoginHolder {
   /** Returns the heartbeat of the order logins, as far as this site has found it. */
   public int heartbeatSeconds() {
     return heartbeats.atMostSeconds();
+  }
+
+  /** Returns how a drop copy at this site has lately differed from the books, or empty. */
+  public String copyDifference() {
+    return dropCopies.stream()
+        .map(DropCopy::difference)
+        .filter(text -> !text.isEmpty())
+        .findFirst()
+        .orElse("");
   }
 
   public boolean reachesVenue() {

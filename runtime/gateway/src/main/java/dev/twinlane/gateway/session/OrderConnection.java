@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.agrona.collections.IntHashSet;
 import org.agrona.collections.Long2LongHashMap;
@@ -56,6 +57,10 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
   private final Transcript transcript;
   private final ReportReader reports;
   private final Replay replay;
+
+  /** Takes the venue's messages in their order, for the log. */
+  private final Consumer<Input> inTurn;
+
   private final Texts texts = new Texts(MAX_FIELDS);
   private final ArrayDeque<Outgoing> numbered = new ArrayDeque<>();
   private Arrivals<Arrival> arrivals = new Arrivals<>(1, this);
@@ -101,8 +106,10 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
    */
   record Arrival(long sentNs, Optional<Execution> execution, boolean isEcho, String flaw) {}
 
-  OrderConnection(SiteContext context, Route route, Replay replay, String lastProblem) {
+  OrderConnection(
+      SiteContext context, Route route, Replay replay, String lastProblem, Consumer<Input> inTurn) {
     super(context, route);
+    this.inTurn = inTurn;
     this.replay = replay;
     replay.onNewConnection();
     this.lastProblem = lastProblem;
@@ -586,18 +593,16 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
       end(Cause.NEEDS_OPERATOR, "the venue's message " + number + " is malformed: " + arrival.flaw);
       return false;
     }
-    context
-        .proposer()
-        .propose(new Input.Received(id, number, number + 1, arrival.sentNs, arrival.execution));
+    inTurn.accept(new Input.Received(id, number, number + 1, arrival.sentNs, arrival.execution));
     if (arrival.isEcho && stage == Stage.AWAITING_ECHO) {
       stage = Stage.OPEN;
-      context.proposer().propose(new Input.Opened(id));
+      inTurn.accept(new Input.Opened(id));
     }
     return true;
   }
 
   @Override
   public void skip(long from, long to) {
-    context.proposer().propose(new Input.Received(id, from, to, 0, Optional.empty()));
+    inTurn.accept(new Input.Received(id, from, to, 0, Optional.empty()));
   }
 }

@@ -17,6 +17,7 @@ import dev.twinlane.gateway.state.order.StrategyTrack;
 import dev.twinlane.gateway.state.order.Transitions;
 import dev.twinlane.gateway.state.order.Uncancelled;
 import dev.twinlane.gateway.state.report.Answers;
+import dev.twinlane.gateway.state.report.Copies;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Site;
 import dev.twinlane.io.Versions;
@@ -292,6 +293,10 @@ public final class GatewayState {
     return book.symbolOf(id);
   }
 
+  public Copies copies() {
+    return new Copies(book);
+  }
+
   public long restingOrders() {
     return book.resting();
   }
@@ -345,14 +350,15 @@ public final class GatewayState {
       feed.addVenue(timeNs);
     }
     feed.setBorrowsPrices(number, venue.borrowsPrices());
-    venue
-        .logins()
+    Stream.concat(venue.logins().stream(), venue.dropCopyLogins().stream())
         .forEach(name -> logins.putIfAbsent(name, new Login(number, name, effects, this::version)));
     sortLogins();
     for (Login login : loginsAt(number)) {
       login.listed = venue.logins().contains(login.name());
       login.throttle.setRate(venue.rate());
       login.detour.allowed = venue.crossCancel();
+      login.standing.isDropCopy = venue.dropCopyLogins().contains(login.name());
+      login.standing.hasDropCopy = !venue.dropCopyLogins().isEmpty();
     }
   }
 

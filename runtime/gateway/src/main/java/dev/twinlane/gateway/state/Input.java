@@ -46,7 +46,8 @@ public sealed interface Input {
                           one.logins(),
                           one.session().rate(),
                           isAtLeast5 && one.dataLogins().isEmpty(),
-                          isAtLeast5 && one.session().failover().crossCancel()))
+                          isAtLeast5 && one.session().failover().crossCancel(),
+                          isAtLeast5 ? one.dropCopyLogins() : List.of()))
               .toList());
     }
 
@@ -61,9 +62,10 @@ public sealed interface Input {
         List<String> logins,
         int rate,
         @Since(8) boolean borrowsPrices,
-        @Since(8) boolean crossCancel) {
+        @Since(8) boolean crossCancel,
+        @Since(8) List<String> dropCopyLogins) {
       public Venue(String name, List<String> logins, int rate) {
-        this(name, logins, rate, false, false);
+        this(name, logins, rate, false, false, List.of());
       }
     }
   }

@@ -63,6 +63,7 @@ public final class FakeFixMarket {
   public double quoteRatio = 0.2;
 
   public final Quirks quirks;
+  public final FakeDropCopy dropCopy;
 
   private final Environment environment;
   private final RandomGenerator random;
@@ -88,7 +89,8 @@ public final class FakeFixMarket {
     this.environment = environment;
     random = environment.random();
     quirks = new Quirks(random);
-    reports = new FakeFixReports(environment, quirks, () -> crossCancel);
+    dropCopy = new FakeDropCopy(environment);
+    reports = new FakeFixReports(environment, quirks, dropCopy, () -> crossCancel);
   }
 
   /** Returns the order of a request that it has consumed. */
@@ -156,6 +158,7 @@ public final class FakeFixMarket {
   }
 
   void poll(long nowNs) {
+    dropCopy.poll(nowNs);
     while (holds == 0 && !due.isEmpty() && due.element().atNs <= nowNs) {
       Due next = due.remove();
       answer(next.session, next.request);

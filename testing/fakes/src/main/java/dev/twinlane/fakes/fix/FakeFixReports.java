@@ -17,10 +17,13 @@ final class FakeFixReports {
 
   private final Environment environment;
   private final Quirks quirks;
+  private final FakeDropCopy dropCopy;
   private final BooleanSupplier namesOrders;
   private long executions;
 
-  FakeFixReports(Environment environment, Quirks quirks, BooleanSupplier namesOrders) {
+  FakeFixReports(
+      Environment environment, Quirks quirks, FakeDropCopy dropCopy, BooleanSupplier namesOrders) {
+    this.dropCopy = dropCopy;
     this.namesOrders = namesOrders;
     this.environment = environment;
     this.quirks = quirks;
@@ -47,6 +50,7 @@ final class FakeFixReports {
     order.session.strayNs = strayNs != 0 && environment.random().nextBoolean() ? strayNs : 0;
     order.session.send("8", body);
     order.session.strayNs = 0;
+    dropCopy.copy(body);
     for (FakeFixSession other : orderLogins) {
       if (other != order.session && execType.equals("F") && quirks.shows(Quirk.COPIES_FILLS, 1)) {
         other.send("8", body);

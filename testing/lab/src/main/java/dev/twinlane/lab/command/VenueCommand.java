@@ -133,7 +133,7 @@ final class VenueCommand implements Callable<Integer> {
         venue.target(),
         senders(venue, venue.loginsWithRetired()),
         senders(venue, venue.dataLogins()),
-        List.of(),
+        senders(venue, venue.dropCopyLogins()),
         VenueRules.plain(builtIn ? VenueRules.Engine.BUILT_IN : VenueRules.Engine.QUICKFIX)
             .speaking(venue.session().version().beginString()),
         Map.of(),

@@ -53,7 +53,11 @@ record VenueWiring(Scenario scenario, int number, List<Integer> ports) {
         .numbered(number)
         .with(
             SessionRules.NONE.with(
-                new Failover(terms().rules().evicts(), terms().rules().crossCancel(), false)))
+                new Failover(
+                    terms().rules().evicts(),
+                    terms().rules().crossCancel(),
+                    false,
+                    logins("COPY", terms().dropCopy() ? FixTerms.ADVISED_LOGINS : 0))))
         .with(OrderSettings.standard(FixVenues.SELF_TRADE_TAG));
   }
 
@@ -67,7 +71,7 @@ record VenueWiring(Scenario scenario, int number, List<Integer> ports) {
         ours.target(),
         ours.logins(),
         ours.dataLogins(),
-        logins("COPY", terms().dropCopy() ? FixTerms.ADVISED_LOGINS : 0),
+        ours.dropCopyLogins(),
         terms().rules(),
         Stream.of(Site.values()).collect(Collectors.toMap(Shaper::addressOf, Site::label)),
         home.resolve(ours.name()));

@@ -260,6 +260,7 @@ public final class Login {
    */
   public boolean isNeeded(Feed feed) {
     return !isRetired()
+        || standing.isDropCopy
         || hasOrders()
         || (feed.isOpen() && filledNs >= feed.day(feed.today()).openNs());
   }
@@ -303,6 +304,11 @@ public final class Login {
   public void onHalted(int strategy, long timeNs) {
     ownShare.onHalted(strategy);
     standing.haltedNs = version.getAsInt() >= 5 ? timeNs : 0;
+  }
+
+  /** Returns whether another login may tell of its orders before it does. */
+  public boolean mayBeOvertaken() {
+    return detour.allowed || standing.hasDropCopy;
   }
 
   boolean hasLoggedOut() {

@@ -45,7 +45,7 @@ public final class LoginChoice {
     return !isLively(login)
         && login.hearing.reportDelayNs() <= LIVELY_NS
         && state.loginsAt(login.venue()).stream()
-            .anyMatch(one -> one.holding().isOpen() && isLively(one));
+            .anyMatch(one -> one.holding().isOpen() && !one.standing.isDropCopy && isLively(one));
   }
 
   private boolean isLively(Login open) {
@@ -69,7 +69,9 @@ public final class LoginChoice {
     }
     Login full = null;
     for (Login login : state.loginsAt(lost.venue())) {
-      if (login.isAttended(state.timeNs()) && !login.hearing.isSilent(state.timeNs())) {
+      if (login.isAttended(state.timeNs())
+          && !login.standing.isDropCopy
+          && !login.hearing.isSilent(state.timeNs())) {
         if (login.throttle.hasRoom(true)) {
           return login;
         }

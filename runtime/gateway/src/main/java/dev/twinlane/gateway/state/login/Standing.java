@@ -20,13 +20,26 @@ public final class Standing {
 
   private boolean lost;
 
+  /** Whether it only gets copies of the other logins' reports. Such a login is not listed. */
+  public boolean isDropCopy;
+
+  /** Whether its venue has such a login. */
+  public boolean hasDropCopy;
+
   /** When any strategy was last halted. */
   public long haltedNs;
 
   /** See {@link Spread}. */
   boolean spare;
 
-  record Saved(long servedNs, long missedNs, boolean lost, boolean spare, long haltedNs) {}
+  record Saved(
+      long servedNs,
+      long missedNs,
+      boolean lost,
+      boolean spare,
+      long haltedNs,
+      boolean isDropCopy,
+      boolean hasDropCopy) {}
 
   Standing(Login login, Optional<Saved> saved) {
     this.login = login;
@@ -37,13 +50,16 @@ public final class Standing {
           lost = one.lost;
           spare = one.spare;
           haltedNs = one.haltedNs;
+          isDropCopy = one.isDropCopy;
+          hasDropCopy = one.hasDropCopy;
         });
   }
 
   Optional<Saved> saved() {
-    return servedNs == 0 && missedNs == 0 && haltedNs == 0
+    return servedNs == 0 && missedNs == 0 && haltedNs == 0 && !hasDropCopy
         ? Optional.empty()
-        : Optional.of(new Saved(servedNs, missedNs, lost, spare, haltedNs));
+        : Optional.of(
+            new Saved(servedNs, missedNs, lost, spare, haltedNs, isDropCopy, hasDropCopy));
   }
 
   /** It takes two pulses to find a login lost, since the whole log may have stood still. */

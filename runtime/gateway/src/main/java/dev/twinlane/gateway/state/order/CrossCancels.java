@@ -4,6 +4,7 @@ import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.login.Detour;
 import dev.twinlane.gateway.state.login.Login;
 import dev.twinlane.gateway.state.login.Outgoing;
+import dev.twinlane.gateway.state.report.Copies;
 import dev.twinlane.gateway.state.report.Execution;
 import dev.twinlane.wire.Order;
 import org.jspecify.annotations.Nullable;
@@ -140,10 +141,6 @@ public final class CrossCancels {
       detour.done.add(order.ids.get(0));
       send(order.login);
     }
-    return cancelled
-        && order.rests()
-        && order.requests.stream().allMatch(request -> request.kind() == Order.Kind.CANCEL)
-        && !order.recounted
-        && news.filledQuantity() == order.filledQuantity;
+    return Copies.endsIt(order, news);
   }
 }

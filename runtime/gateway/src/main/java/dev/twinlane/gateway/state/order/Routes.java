@@ -31,7 +31,8 @@ final class Routes {
       return null;
     }
     if ((order == null && bound && isLeaving(track, login, urgent))
-        || router.isHeldBack(track, intent, login)) {
+        || router.isHeldBack(track, intent, login)
+        || mayBeFreedByACopy(track, login)) {
       return null;
     }
     boolean heard = intent.kind == Order.Kind.CANCEL || !login.hearing.isSilent(state.timeNs());
@@ -57,6 +58,13 @@ final class Routes {
         && (state.choice().isWorthLeaving(login)
             || (goesHome(track, login) && loginForNewOrders(track, urgent) != login))
         && !(router.watchesForStuckChanges() && stuck.staysPending(track, login));
+  }
+
+  /** No copy could show a further request for a silent holder, which would bind the track anew. */
+  private boolean mayBeFreedByACopy(StrategyTrack track, Login login) {
+    return login.standing.hasDropCopy
+        && !login.isAttended(state.timeNs())
+        && !login.holding().isAt(track.account.site);
   }
 
   private boolean goesHome(StrategyTrack track, Login login) {

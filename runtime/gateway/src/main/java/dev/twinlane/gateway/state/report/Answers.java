@@ -50,7 +50,12 @@ public class Answers {
   }
 
   public void apply(Login login, Execution news) {
-    if (CrossCancels.hasMade(news.clientOrderId()) && !news.isTrade() && state.version() >= 5) {
+    if (login.standing.isDropCopy) {
+      onCopy(login, news);
+      return;
+    } else if (CrossCancels.hasMade(news.clientOrderId())
+        && !news.isTrade()
+        && state.version() >= 5) {
       onCrossAnswer(login, news);
       return;
     }
@@ -71,7 +76,7 @@ public class Answers {
         && !news.isTrade()
         && news.kind() != Execution.Kind.INCONCLUSIVE
         && !isALateAnswer(news)
-        && !(login.detour.allowed && book.hasUsed(news.clientOrderId()))) {
+        && !(login.mayBeOvertaken() && book.hasUsed(news.clientOrderId()))) {
       effects.onAlarm(
           "%s got %s for %s, which is no order known here"
               .formatted(login.name(), news.kind(), news.clientOrderId()));
@@ -80,6 +85,20 @@ public class Answers {
         refused != null
             ? refused.request()
             : order == null ? null : order.awaited(news.clientOrderId());
+    read(login, news, order, named);
+  }
+
+  private void onCopy(Login login, Execution news) {
+    LiveOrder order = find(login, news);
+    if (order == null || !order.login.standing.isLost() || !Copies.isNextStep(order, news)) {
+      return;
+    }
+    Request named = order.awaited(news.clientOrderId());
+    if (named != null && named.kind() == Order.Kind.REPLACE) {
+      // What its own login tells of the time before must not undo the new terms.
+      order.copiedId = "";
+      order.copiedUpToNs = news.timeNs();
+    }
     read(login, news, order, named);
   }
 
