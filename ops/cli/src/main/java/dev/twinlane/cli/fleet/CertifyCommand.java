@@ -235,11 +235,12 @@ public final class CertifyCommand extends RolloutCommand {
     }
     boolean cancelled = false;
     long heldNs = 0;
-    JsonNode now;
-    while (!isOpen(now = status(desk, login)) && heldNs < endNs - sinceNs) {
+    JsonNode now = status(desk, login);
+    while (!isOpen(now) && heldNs < endNs - sinceNs) {
       heldNs = System.nanoTime() - sinceNs;
       cancelled |= !now.path("hasOrders").asBoolean(true);
       LockSupport.parkNanos(POLL_NS);
+      now = status(desk, login);
     }
     boolean evicts = isOpen(now) && heldNs < EVICTS_WITHIN_NS;
     judge("SILENT_" + login, isOpen(now) && (evicts || !said.evicts()));

@@ -36,7 +36,8 @@ final class Handback {
       Login login = state.knownLogin(name);
       if (login == null || !login.holding().isOpen()) {
         continue;
-      } else if (login.holding().isAt(site)) {
+      }
+      if (login.holding().isAt(site)) {
         here++;
         boolean better = !login.hasOrders() && (offered == null || login.standing.isSpare());
         offered = better ? slots.get(name) : offered;

@@ -114,7 +114,8 @@ public final class LoginChoice {
       Login login = logins.get(i);
       if (!isUsable(login)) {
         continue;
-      } else if (!isLively(login)) {
+      }
+      if (!isLively(login)) {
         silent = silent == null ? login : silent;
       } else if (!login.throttle.hasRoom(urgent)) {
         full = login;

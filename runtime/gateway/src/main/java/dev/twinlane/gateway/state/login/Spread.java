@@ -78,7 +78,7 @@ public final class Spread {
     for (int i = 0; i < logins.size(); i++) {
       count += isHome(logins.get(i), site, isEmitters) ? 1 : 0;
     }
-    int place = (int) (Integer.toUnsignedLong(strategy * GOLDEN_RATIO) * count >>> Integer.SIZE);
+    int place = (int) ((Integer.toUnsignedLong(strategy * GOLDEN_RATIO) * count) >>> Integer.SIZE);
     for (int i = 0; i < logins.size(); i++) {
       if (isHome(logins.get(i), site, isEmitters) && place-- == 0) {
         return logins.get(i);
