@@ -4,6 +4,7 @@ import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.log.GatewayLog;
 import dev.twinlane.gateway.log.Proposer;
 import dev.twinlane.gateway.state.Input;
+import dev.twinlane.gateway.state.login.OpenRequests;
 import dev.twinlane.gateway.state.order.Admission;
 import dev.twinlane.gateway.state.order.OrderBytes;
 import dev.twinlane.io.Link;
@@ -15,13 +16,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a site's intents back from the log while either member, or the venue, has enough to do. So
  * the log never has a backlog, and pulses, the venue's answers and halts wait for no burst.
- * Strategies take turns. To the state, an intent that waits here is one that is still on its
- * worker's link. One that grows too old here goes back to its emitter, and costs the log nothing.
+ * Strategies take {@link Turns}. To the state, an intent that waits here is one that is still on
+ * its worker's link. One that grows too old here goes back to its emitter, and costs the log
+ * nothing.
  */
 final class Intake {
   /** So many of a site's intents may be on their way through the log. */
@@ -38,6 +41,9 @@ final class Intake {
   /** With so many waiting, the workers get no echo, and keep their intents. */
   private static final int MOST_WAITING = 1_000_000;
 
+  /** A round ends so many intents without logging them, since a whole burst may expire at once. */
+  private static final int ENDED_IN_A_ROUND = 1024;
+
   private static final long LOOK_AGAIN_NS = 2_000_000;
 
   private final GatewayLog replica;
@@ -45,25 +51,40 @@ final class Intake {
   private final Int2ObjectHashMap<Line> lines = new Int2ObjectHashMap<>();
 
   /** The lines that have intents, in turn. */
-  private final ArrayDeque<Line> ready = new ArrayDeque<>();
+  private final Turns<Line> ready = new Turns<>();
 
   /** Those among them that would add to a venue's backlog are kept here instead. */
   private final List<Line> held = new ArrayList<>();
 
   private long lookAgainAtNs;
   private int waiting;
-  private int proposed;
+
+  /** The venues of what is on its way through the log, oldest first, and how often each occurs. */
+  private final IntArrayQueue proposed = new IntArrayQueue();
+
+  private final int[] proposedAt = new int[VenueSymbols.MAX_VENUES + 1];
+  private int endedThisRound;
   private long otherPulses;
   private int sinceOthersPulse;
 
   private sealed interface Waiting {
     int venue();
+
+    /** Returns whether it is a cancel, a hedge, a later leg or a halt. */
+    default boolean isUrgent() {
+      return true;
+    }
   }
 
   private record Intent(Link link, long epoch, Order order, long sinceNs) implements Waiting {
     @Override
     public int venue() {
-      return VenueSymbols.venueOf(order.symbol);
+      return Math.min(VenueSymbols.venueOf(order.symbol), VenueSymbols.MAX_VENUES);
+    }
+
+    @Override
+    public boolean isUrgent() {
+      return order.linked || order.maxAgeNs == Order.NEVER_EXPIRES;
     }
   }
 
@@ -74,6 +95,10 @@ final class Intake {
   private final class Line implements Proposer.Outcome {
     final ArrayDeque<Waiting> intents = new ArrayDeque<>(2);
     int underWay;
+    int urgent;
+
+    /** Whether only a few intents have waited at once, since it was last empty. */
+    boolean quiet = true;
 
     /** How often the venue changes from one of the intents to the next. */
     int changesOfVenue;
@@ -91,6 +116,8 @@ final class Intake {
 
     void add(Waiting next) {
       changesOfVenue += intents.isEmpty() || intents.getLast().venue() == next.venue() ? 0 : 1;
+      quiet = intents.isEmpty() || (quiet && intents.size() < OpenRequests.FEW);
+      urgent += next.isUrgent() ? 1 : 0;
       intents.add(next);
       waiting++;
     }
@@ -98,6 +125,7 @@ final class Intake {
     Waiting take() {
       Waiting first = intents.remove();
       changesOfVenue -= intents.isEmpty() || intents.getFirst().venue() == first.venue() ? 0 : 1;
+      urgent -= first.isUrgent() ? 1 : 0;
       waiting--;
       return first;
     }
@@ -110,7 +138,7 @@ final class Intake {
     @Override
     public void onLost() {
       underWay--;
-      proposed--;
+      proposedAt[proposed.pollInt()]--;
     }
   }
 
@@ -125,13 +153,13 @@ final class Intake {
 
   void add(Link link, long epoch, Order intent) {
     Line line = lines.computeIfAbsent(intent.strategy, any -> new Line());
-    if (line.intents.isEmpty()) {
-      ready.add(line);
-    }
     Order copy = new Order();
     copy.copyFrom(intent);
     long timeNs = clock.timeNs();
     line.add(new Intent(link, epoch, copy, timeNs));
+    if (line.intents.size() == 1) {
+      awaitTurn(line);
+    }
     admit(timeNs);
   }
 
@@ -153,9 +181,10 @@ final class Intake {
   }
 
   void poll(long nowNs) {
+    endedThisRound = 0;
     if (nowNs >= lookAgainAtNs) {
       lookAgainAtNs = nowNs + LOOK_AGAIN_NS;
-      ready.addAll(held);
+      held.forEach(this::awaitTurn);
       held.clear();
     }
     if (!ready.isEmpty()) {
@@ -179,38 +208,48 @@ final class Intake {
 
   private void admit(long timeNs) {
     while (!ready.isEmpty() && hasRoom()) {
-      Line line = ready.remove();
+      Line line = ready.take();
       if (!takeTurn(line, timeNs)) {
         held.add(line);
       } else if (!line.intents.isEmpty()) {
-        ready.add(line);
+        awaitTurn(line);
       }
     }
+  }
+
+  private void awaitTurn(Line line) {
+    ready.add(
+        line.quiet ? Turns.Rank.QUIET : line.urgent > 0 ? Turns.Rank.URGENT : Turns.Rank.BUSY,
+        line);
   }
 
   /** Proposes or drops the first of a line, or returns false if that must wait. */
   private boolean takeTurn(Line line, long timeNs) {
     if (!(line.intents.element() instanceof Intent first)) {
-      propose(((Halt) line.take()).halt, line);
+      Halt halt = (Halt) line.take();
+      propose(halt.halt, line, halt.venue);
       return true;
     }
     Order order = first.order;
     Admission admission = replica.state().admission();
-    if (admission.isOver(order.strategy, first.epoch)) {
-      line.take();
-    } else if (line.endsWithItsFirstLeg(first)) {
+    boolean isVoid =
+        admission.isOver(order.strategy, first.epoch) || line.endsWithItsFirstLeg(first);
+    if (isVoid || hasGrownTooOld(first, timeNs, admission)) {
+      if (!line.quiet && endedThisRound++ >= ENDED_IN_A_ROUND) {
+        return false;
+      }
       line.take();
       line.ended = first;
-    } else if (hasGrownTooOld(first, timeNs)) {
-      line.take();
-      line.ended = first;
-      VenueMessage.CODEC.send(
-          first.link, new VenueMessage.TooLate(order.strategy, first.epoch, order.id));
-    } else if (line.changesOfVenue == 0 && admission.addsToABacklog(order, line.underWay)) {
+      if (!isVoid) {
+        VenueMessage.CODEC.send(
+            first.link, new VenueMessage.TooLate(order.strategy, first.epoch, order.id));
+      }
+    } else if (line.changesOfVenue == 0
+        && admission.addsToABacklog(order, line.underWay, proposedAt[first.venue()])) {
       return false; // Unless that would hold up an intent for another venue.
     } else {
       line.take();
-      propose(new Input.Submit(first.epoch, OrderBytes.of(order)), line);
+      propose(new Input.Submit(first.epoch, OrderBytes.of(order)), line, first.venue());
     }
     return true;
   }
@@ -219,17 +258,20 @@ final class Intake {
    * The head of a long line is always nearly too old. It would expire in the log or at its login,
    * and take the place of one that can still go. So the longer it has waited, the sooner it ends.
    */
-  private static boolean hasGrownTooOld(Intent intent, long timeNs) {
+  private static boolean hasGrownTooOld(Intent intent, long timeNs, Admission admission) {
     Order order = intent.order;
     long waitedNs = Math.min(timeNs - intent.sinceNs, order.maxAgeNs);
-    return waitedNs > 0
-        && !order.linked
-        && Order.tooOldToSend(timeNs - order.causeTimeNs + waitedNs / 5, order.maxAgeNs);
+    if (waitedNs <= 0 || intent.isUrgent()) {
+      return false;
+    }
+    long marginNs = waitedNs / 5 + admission.queueNs(order);
+    return Order.tooOldToSend(timeNs - order.causeTimeNs + marginNs, order.maxAgeNs);
   }
 
-  private void propose(Input input, Line line) {
+  private void propose(Input input, Line line, int venue) {
     line.underWay++;
-    proposed++;
+    proposed.addInt(venue);
+    proposedAt[venue]++;
     sinceOthersPulse++;
     replica.proposer().propose(input, line);
   }
@@ -239,7 +281,7 @@ final class Intake {
       otherPulses = replica.otherPulses();
       sinceOthersPulse = 0;
     }
-    return proposed < (replica.hasCompany() ? WINDOW : WINDOW_ALONE)
+    return proposed.size() < (replica.hasCompany() ? WINDOW : WINDOW_ALONE)
         && sinceOthersPulse < BETWEEN_PULSES;
   }
 }

@@ -7,6 +7,7 @@ import dev.twinlane.gateway.state.login.Connections;
 import dev.twinlane.gateway.state.login.Holding;
 import dev.twinlane.gateway.state.login.Login;
 import dev.twinlane.gateway.state.login.LoginChoice;
+import dev.twinlane.gateway.state.login.Pace;
 import dev.twinlane.gateway.state.login.Spread;
 import dev.twinlane.gateway.state.order.Account;
 import dev.twinlane.gateway.state.order.Admission;
@@ -78,6 +79,9 @@ public final class GatewayState {
         .logins()
         .forEach(
             login -> logins.put(login.holding().login(), new Login(login, effects, this::version)));
+    for (int i = 0; i < saved.paces().size(); i++) {
+      login(saved.logins().get(i).holding().login()).requests.pace.load(saved.paces().get(i));
+    }
     venues.addAll(saved.venues());
     sortLogins();
     feed = new Feed(saved.feed(), effects);
@@ -133,7 +137,10 @@ public final class GatewayState {
             former == null ? List.of() : former.savedCounts(),
             router().ownCancels(),
             days.awaitsAuction(),
-            symbols);
+            symbols,
+            version() < 5
+                ? List.of()
+                : logins.values().stream().map(login -> login.requests.pace.saved()).toList());
     return () -> rest.pack(savedBook.get());
   }
 
@@ -167,6 +174,8 @@ public final class GatewayState {
     if (number > version.number()) {
       Versions.OWN.requireKnown(number, release);
       version = new Summary.Version(number, release);
+      // Up to version 4 each member has measured these by itself.
+      logins.values().forEach(login -> login.requests.pace.load(Pace.Saved.UNKNOWN));
       reviewAppliers();
     }
   }

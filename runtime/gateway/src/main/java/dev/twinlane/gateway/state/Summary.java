@@ -2,9 +2,11 @@ package dev.twinlane.gateway.state;
 
 import dev.twinlane.gateway.former.LostWriteCount;
 import dev.twinlane.gateway.state.login.Login;
+import dev.twinlane.gateway.state.login.Pace;
 import dev.twinlane.gateway.state.order.Book;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.io.Since;
 import dev.twinlane.io.Versions;
 import dev.twinlane.wire.SymbolTable;
 import java.io.BufferedInputStream;
@@ -24,7 +26,7 @@ import java.util.zip.DeflaterOutputStream;
 import java.util.zip.Inflater;
 import java.util.zip.InflaterInputStream;
 
-/** A {@link GatewayState} as it is stored. */
+/** A {@link GatewayState} as it is stored. {@code paces} are those of its logins, in order. */
 record Summary(
     Version version,
     long position,
@@ -39,7 +41,8 @@ record Summary(
     List<LostWriteCount.Saved> counts,
     long ownCancels,
     boolean awaitsAuction,
-    SymbolTable symbols) {
+    SymbolTable symbols,
+    @Since(8) List<Pace.Saved> paces) {
   static final Summary EMPTY =
       new Summary(
           new Version(0, ""),
@@ -55,7 +58,8 @@ record Summary(
           List.of(),
           0,
           false,
-          SymbolTable.EMPTY);
+          SymbolTable.EMPTY,
+          List.of());
 
   private static final int BUFFER_BYTES = 32 << 10;
 
@@ -91,7 +95,8 @@ record Summary(
         counts,
         ownCancels,
         awaitsAuction,
-        symbols);
+        symbols,
+        paces);
   }
 
   /** It must fit into a full disk's reserve, and its orders and fills are much alike. */

@@ -165,7 +165,7 @@ final class BusyDay implements Effects {
     intent.symbol = VenueSymbols.first(at) + (int) (root * 7919 % SYMBOLS);
     intent.immediate = immediate;
     intent.quantity = 100;
-    intent.price = 1_000_000 + 100 * random.nextInt(100);
+    intent.price = 1_000_000 + 100L * random.nextInt(100);
     intent.causeTimeNs = timeNs - MS;
     intent.maxAgeNs = kind == Order.Kind.CANCEL ? Order.NEVER_EXPIRES : 500 * MS;
     inputs.add(new Input.Submit(epochs[strategy], OrderBytes.of(intent)));
@@ -255,7 +255,7 @@ final class BusyDay implements Effects {
             order.acceptedId(), order.venueId(), order.strategy(), order.account(), order.ticker());
         digest.update(OrderBytes.of(request.intent()));
         digest.update(OrderBytes.of(order.root()));
-      } else {
+      } else if (!(one.message instanceof Outgoing.Earlier)) {
         note(one.connection, one.message.number(), one.message.getClass().getSimpleName());
       }
     }
@@ -272,8 +272,8 @@ final class BusyDay implements Effects {
     for (; digested < state.reports().next(); digested++) {
       digest.update(Objects.requireNonNull(state.reports().report(digested)));
     }
-    note(state.openOrders(), state.restingOrders(), state.reports().completeUpToNs());
-    if (steps % 64 == 0) {
+    note(state.restingOrders(), state.reports().completeUpToNs());
+    if (steps % 64 == 0 && state.version() >= 5) {
       state.uncancelled().forEach(one -> note(one.describe()));
       state.waits().held().forEach(one -> note(one.strategy(), one.venue()));
     }

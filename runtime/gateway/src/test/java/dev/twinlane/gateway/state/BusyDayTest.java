@@ -9,17 +9,20 @@ import org.junit.jupiter.api.Test;
 class BusyDayTest {
   @Test
   void atVersion4ItDoesWhatRelease05Did() {
-    assertThat(play(1, 4, true)).isEqualTo(487499935L);
-    assertThat(play(3, 4, false)).isEqualTo(473093321L);
+    assertThat(play(1, 4, true).digest()).isEqualTo(2973996144L);
+    assertThat(play(3, 4, false).digest()).isEqualTo(1790740836L);
   }
 
   @Test
   void itDoesTheSameWhenEveryOrderComesFromARecordOrASummary() {
     int version = Versions.OWN.newest();
-    assertThat(play(5, version, true)).isEqualTo(play(5, version, false));
+    BusyDay shelved = play(5, version, true);
+    BusyDay plain = play(5, version, false);
+    assertThat(shelved.digest()).isEqualTo(plain.digest());
+    assertThat(shelved.state.summary().get()).isEqualTo(plain.state.summary().get());
   }
 
-  private static long play(long seed, int version, boolean shelves) {
+  private static BusyDay play(long seed, int version, boolean shelves) {
     BusyDay day = new BusyDay(seed, version, 2000, true);
     day.fillTheBook();
     for (int step = 1; step <= 3000; step++) {
@@ -31,6 +34,6 @@ class BusyDayTest {
         day.state.saveOrders(Integer.MAX_VALUE, true);
       }
     }
-    return day.digest();
+    return day;
   }
 }

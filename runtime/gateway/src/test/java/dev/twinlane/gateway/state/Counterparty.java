@@ -48,7 +48,7 @@ final class Counterparty {
         };
     Kind kind = Kind.values()[random.nextInt(Kind.values().length)];
     Status status = Status.values()[random.nextInt(Status.REJECTED.ordinal() + 1)];
-    return say(request, id, kind, status, 50 * random.nextInt(3), 50 * random.nextInt(3), timeNs);
+    return say(request, id, kind, status, 50L * random.nextInt(3), 50L * random.nextInt(3), timeNs);
   }
 
   private Execution say(

@@ -2,17 +2,16 @@ package dev.twinlane.gateway.state.fill;
 
 import dev.twinlane.gateway.state.Effects;
 import dev.twinlane.gateway.state.report.Execution;
+import dev.twinlane.gateway.state.table.LongMap;
 import dev.twinlane.io.Since;
 import dev.twinlane.wire.Order;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -32,12 +31,17 @@ public final class Executions {
   public final List<Waiting> waiting = new ArrayList<>();
 
   private final Effects effects;
-  private final Map<Name, BookedFill> plain = new LinkedHashMap<>();
+
+  /** By the order of their coming. */
+  private final LongMap<BookedFill> plain = new LongMap<>();
 
   /** What a bust or a correction has touched stays longer, so that few searches must be whole. */
-  private final Map<Name, BookedFill> amended = new LinkedHashMap<>();
+  private final LongMap<BookedFill> amended = new LongMap<>();
 
-  private final Map<String, Set<Name>> byId = new HashMap<>();
+  /** By ID and name, the keys of those. An inner map of one entry cannot be changed. */
+  private final Map<String, Map<Name, Long>> byId = new HashMap<>();
+
+  private long nextKey;
   private final Map<String, List<FillSearch>> searches = new TreeMap<>();
   private @Nullable List<FillSearch> wanted;
   private long forgottenUpToNs;
@@ -109,8 +113,8 @@ public final class Executions {
 
   public Saved saved() {
     return new Saved(
-        List.copyOf(plain.values()),
-        List.copyOf(amended.values()),
+        plain.values(),
+        amended.values(),
         List.copyOf(waiting),
         forgottenUpToNs,
         amendedForgottenUpToNs,
@@ -120,20 +124,25 @@ public final class Executions {
 
   /** Returns what memory has under an ID, in no order. */
   public Stream<BookedFill> withId(String id) {
-    Set<Name> names = id.isEmpty() ? Set.of() : byId.getOrDefault(id, Set.of());
-    return names.stream()
-        .map(name -> Objects.requireNonNull(plain.getOrDefault(name, amended.get(name))));
+    Map<Name, Long> keys = id.isEmpty() ? Map.of() : byId.getOrDefault(id, Map.of());
+    return keys.values().stream()
+        .map(key -> Objects.requireNonNull((plain.containsKey(key) ? plain : amended).get(key)));
   }
 
   /** {@code numbered} says whether the one that makes room gets a number. */
   public void put(BookedFill fill, boolean isAmended, boolean numbered) {
     Name name = Name.of(fill);
-    Map<Name, BookedFill> into = isAmended ? amended : plain;
+    LongMap<BookedFill> into = isAmended ? amended : plain;
     remove(name);
-    into.put(name, fill);
-    byId.computeIfAbsent(fill.id(), id -> new LinkedHashSet<>(2)).add(name);
+    Map<Name, Long> others = byId.putIfAbsent(fill.id(), Map.of(name, nextKey));
+    if (others != null) {
+      Map<Name, Long> all = others.size() == 1 ? new LinkedHashMap<>(others) : others;
+      all.put(name, nextKey);
+      byId.put(fill.id(), all);
+    }
+    into.put(nextKey++, fill);
     if (into.size() > KEPT) {
-      forget(into.values().iterator().next(), isAmended, numbered);
+      forget(into.value(into.first()), isAmended, numbered);
     }
   }
 
@@ -142,7 +151,9 @@ public final class Executions {
     if (numbered) {
       effects.onForgotten(oldest, Optional.of(end()));
       forgottenCount++;
-      searchesFor(oldest.id()).replaceAll(search -> search.with(oldest));
+      if (hasSearches()) {
+        searchesFor(oldest.id()).replaceAll(search -> search.with(oldest));
+      }
     } else if (!isAmended) {
       effects.onForgotten(oldest, Optional.empty());
     }
@@ -154,17 +165,25 @@ public final class Executions {
   }
 
   public void remove(BookedFill.Key key) {
-    byId.getOrDefault(key.id(), Set.of()).stream()
+    byId.getOrDefault(key.id(), Map.of()).keySet().stream()
         .filter(name -> name.key.equals(key))
         .toList()
         .forEach(this::remove);
   }
 
   private void remove(Name name) {
-    plain.remove(name);
-    amended.remove(name);
-    byId.computeIfPresent(
-        name.key.id(), (id, names) -> names.remove(name) && names.isEmpty() ? null : names);
+    Map<Name, Long> keys = byId.get(name.key.id());
+    Long key = keys == null ? null : keys.get(name);
+    if (keys == null || key == null) {
+      return;
+    } else if (keys.size() == 1) {
+      byId.remove(name.key.id());
+    } else {
+      keys.remove(name);
+    }
+    if (!plain.removeKey(key)) {
+      amended.removeKey(key);
+    }
   }
 
   public boolean hasForgottenPlainFills() {

@@ -1,8 +1,8 @@
 package dev.twinlane.gateway.state.login;
 
 /**
- * Measures how fast a venue works, and remembers when an echo may have waited behind a login's own
- * traffic. No rule of the log asks, so no summary has this, and the two sites may differ.
+ * Remembers when an echo may have waited behind a login's own traffic. No rule of the log asks, so
+ * no summary has this, and the two sites may differ.
  */
 final class Congestion {
   /** A flood is a {@link Login#WINDOW} of the venue's messages within this time. */
@@ -11,30 +11,10 @@ final class Congestion {
   /** By then, two echoes have gone that a backlog did not delay. */
   private static final long AFTERMATH_NS = 2_000_000_000L;
 
-  /** The venue may have as many requests waiting as it takes in this time, beyond a window. */
-  private static final long QUEUE_NS = 100_000_000L;
-
-  private long consumedFrom;
-  private long consumedFromNs;
-  private long consumedLately;
   private long countedFrom;
   private long countedFromNs;
   private long floodedUntilNs;
   private long delayedUntilNs;
-
-  /** {@code commitsNs} is the log's part of the time from a request to its answer. */
-  void measure(long timeNs, long consumedBelow, long commitsNs) {
-    if (timeNs - consumedFromNs >= QUEUE_NS + commitsNs) {
-      consumedLately = consumedFromNs == 0 ? 0 : Math.max(0, consumedBelow - consumedFrom);
-      consumedFrom = consumedBelow;
-      consumedFromNs = timeNs;
-    }
-  }
-
-  /** Returns how many requests may be on their way before they count as a backlog. */
-  long mostUnderWay() {
-    return Login.WINDOW + consumedLately;
-  }
 
   void onTime(long timeNs, boolean backlogged, long nextIncoming) {
     if (Math.abs(nextIncoming - countedFrom) >= Login.WINDOW) {

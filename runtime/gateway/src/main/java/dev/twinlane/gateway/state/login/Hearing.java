@@ -132,7 +132,7 @@ public final class Hearing {
   }
 
   void onTime(long timeNs) {
-    congestion.measure(timeNs, login.consumedBelow(), login.writeDelayNs());
+    login.requests.pace.onTime(timeNs, login.consumedBelow(), login.writeDelayNs());
     congestion.onTime(timeNs, login.requests.isBacklogged(timeNs, 0), login.nextIncoming());
   }
 

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The requests of one login that have a number and no answer. */
 public final class OpenRequests {
+  /** A strategy that wants no more requests than this at once is quiet. */
+  public static final int FEW = 8;
+
   /**
    * A pulse looks at so many overdue requests that were not asked after, and at as many in turn.
    */
@@ -25,6 +28,7 @@ public final class OpenRequests {
   /** By their numbers. Only {@link #await} and {@link #stopAwaiting} change it. */
   private final LongMap<AwaitedRequest> unanswered = new LongMap<>();
 
+  public final Pace pace = new Pace();
   private final RequestIndex index = new RequestIndex();
 
   /** No request below this is asked after again. */
@@ -64,14 +68,14 @@ public final class OpenRequests {
         || login.hearing.isSilent(timeNs)) {
       return false;
     }
-    AwaitedRequest behind =
-        floor(login.nextOutgoing() + coming - login.hearing.congestion.mostUnderWay());
+    AwaitedRequest behind = floor(login.nextOutgoing() + coming - pace.mostUnderWay());
     return behind != null && !hasReached(behind.request());
   }
 
   /**
    * Returns how long a request may queue on its way to the venue. Until the oldest of a window
-   * shows more, a window is taken to cost a third of an intent's age limit, and more of them half.
+   * shows more, or the venue's pace less, a window is taken to cost a third of an intent's age
+   * limit, and more of them half.
    */
   public long queueNs(long timeNs, long maxAgeNs) {
     long ahead = Math.min(unanswered.size(), login.nextOutgoing() - login.consumedBelow());
@@ -82,9 +86,17 @@ public final class OpenRequests {
     }
     long shownNs =
         ahead < Login.WINDOW ? 0 : timeNs - oldest.request().sentNs() - login.writeDelayNs() / 2;
-    return Math.max(
-        shownNs * 9 / 8,
-        Math.min(maxAgeNs / 2, maxAgeNs / 3 / Login.WINDOW * Math.min(ahead, 2 * Login.WINDOW)));
+    long presumedNs =
+        Math.min(maxAgeNs / 2, maxAgeNs / 3 / Login.WINDOW * Math.min(ahead, 2 * Login.WINDOW));
+    return Math.max(shownNs * 9 / 8, Math.min(presumedNs, pace.mostNeededNs(ahead)));
+  }
+
+  /**
+   * Returns how many requests a strategy may have under way, whatever the backlog. A crowd shares
+   * one window, so that a strategy with little to send finds no long queue.
+   */
+  public int alwaysAllowed() {
+    return Math.max(1, Math.min(FEW, Login.WINDOW / (index.strategies() + 1)));
   }
 
   public int ownCount() {

@@ -7,10 +7,18 @@ final class RequestIndex {
   private final LongMap<LongMap<AwaitedRequest>> intents = new LongMap<>();
   private final LongMap<LongMap<AwaitedRequest>> own = new LongMap<>();
   private final LongMap<AwaitedRequest> allOwn = new LongMap<>();
+  private int strategies;
+
+  /** Returns how many strategies have an intent here. */
+  int strategies() {
+    return strategies;
+  }
 
   void add(AwaitedRequest one) {
     boolean isOwn = one.request().isOwn();
-    of(isOwn ? own : intents, one.order().root.strategy).put(one.request().number(), one);
+    LongMap<AwaitedRequest> some = of(isOwn ? own : intents, one.order().root.strategy);
+    strategies += !isOwn && some.isEmpty() ? 1 : 0;
+    some.put(one.request().number(), one);
     if (isOwn) {
       allOwn.put(one.request().number(), one);
     }
@@ -18,7 +26,9 @@ final class RequestIndex {
 
   void remove(AwaitedRequest one) {
     boolean isOwn = one.request().isOwn();
-    of(isOwn ? own : intents, one.order().root.strategy).removeKey(one.request().number());
+    LongMap<AwaitedRequest> some = of(isOwn ? own : intents, one.order().root.strategy);
+    some.removeKey(one.request().number());
+    strategies -= !isOwn && some.isEmpty() ? 1 : 0;
     if (isOwn) {
       allOwn.removeKey(one.request().number());
     }

@@ -2,13 +2,13 @@ package dev.twinlane.gateway.state.order;
 
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.login.Login;
+import dev.twinlane.gateway.state.login.OpenRequests;
 import dev.twinlane.wire.Order;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Tells a member which of its workers' intents are worth logging now. It changes nothing. */
 public final class Admission {
-  /** A strategy may have so many requests under way, whatever the venue's backlog. */
-  private static final int FEW = 8;
 
   private final GatewayState state;
   private final Book book;
@@ -31,25 +31,38 @@ public final class Admission {
    * hold up other strategies.
    *
    * @param proposed how many of its strategy's intents are on their way to the log
+   * @param proposedByAll likewise, of all this site's intents for its venue
    */
-  public boolean addsToABacklog(Order intent, int proposed) {
+  public boolean addsToABacklog(Order intent, int proposed, int proposedByAll) {
     Account account = book.knownAccount(intent.strategy);
     if (account == null) {
       return false;
     }
     StrategyTrack track = account.peekTrackOf(intent);
     long timeNs = state.timeNs();
-    if (proposed + track.queue.size() + track.unanswered.size() < FEW
+    Login login = likelyLogin(track);
+    int allowed = login == null ? OpenRequests.FEW : login.requests.alwaysAllowed();
+    if (proposed + track.queue.size() + track.unanswered.size() < allowed
         || (!intent.linked && Order.tooOldToSend(timeNs - intent.causeTimeNs, intent.maxAgeNs))) {
       return false;
     }
     // Queued changes do not count, since they step aside only for a new order that the log has.
-    int coming = proposed + track.queue.newOrders();
-    Login login = track.login() != null ? track.login() : track.loginOfNewestOrder();
+    int coming = proposedByAll + track.queue.newOrders();
     return login != null
         ? login.requests.isBacklogged(timeNs, coming)
         : state.loginsAt(track.venue).stream()
             .anyMatch(one -> one.requests.isBacklogged(timeNs, coming));
+  }
+
+  /** Returns how long the log will expect an intent to queue on its way to the venue. */
+  public long queueNs(Order intent) {
+    Account account = book.knownAccount(intent.strategy);
+    Login login = account == null ? null : likelyLogin(account.peekTrackOf(intent));
+    return login == null ? 0 : login.requests.queueNs(state.timeNs(), intent.maxAgeNs);
+  }
+
+  private static @Nullable Login likelyLogin(StrategyTrack track) {
+    return track.login() != null ? track.login() : track.loginOfNewestOrder();
   }
 
   /** Returns the name under which a strategy was last fenced. */

@@ -7,6 +7,7 @@ import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.Input;
 import dev.twinlane.gateway.state.login.AwaitedRequest;
 import dev.twinlane.gateway.state.login.Login;
+import dev.twinlane.gateway.state.login.OpenRequests;
 import dev.twinlane.gateway.state.login.Throttle;
 import dev.twinlane.gateway.state.report.Answers;
 import dev.twinlane.gateway.state.table.LongMap;
@@ -478,8 +479,23 @@ public class Router {
     return order;
   }
 
+  /**
+   * A member holds a burst back from the log, but not one for several venues, since that would make
+   * each wait for the slowest. Such a burst waits here. A short queue may pass a backlog that is a
+   * window longer.
+   */
+  private boolean addsToABacklog(StrategyTrack track, Login login) {
+    return state.version() >= 5
+        && state.venues().size() > 1
+        && track.unanswered.size() >= login.requests.alwaysAllowed()
+        && login.requests.isBacklogged(
+            state.timeNs(), track.queue.size() > OpenRequests.FEW ? 0 : -Login.WINDOW);
+  }
+
   protected boolean isHeldBack(StrategyTrack track, Order intent, Login login) {
-    if (intent.kind == Order.Kind.NEW) {
+    if (addsToABacklog(track, login)) {
+      return true;
+    } else if (intent.kind == Order.Kind.NEW) {
       return state.reports().isFull();
     }
     boolean inBulk = intent.kind == Order.Kind.CANCEL && track.unanswered.size() >= Login.WINDOW;

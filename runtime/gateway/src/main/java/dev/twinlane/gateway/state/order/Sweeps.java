@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * between two pulses, and goes on at the next, so that a large book stops nothing.
  */
 public final class Sweeps {
-  static final int BETWEEN_PULSES = 2048;
+  static final int BETWEEN_PULSES = 512;
 
   private final Book book;
   private final ArrayDeque<Sweep> unfinished = new ArrayDeque<>();

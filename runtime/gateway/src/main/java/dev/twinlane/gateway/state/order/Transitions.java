@@ -41,6 +41,7 @@ public class Transitions {
     order.venueId = taken && current && !venueId.isEmpty() ? venueId : order.venueId;
     if (named != null) {
       order.login.onConsumed(named.number());
+      order.login.requests.pace.onAnswered(state.timeNs() - named.sentNs());
       if (named.id().equals(order.ids.get(0))) {
         order.onFirstAnswer(news);
       }

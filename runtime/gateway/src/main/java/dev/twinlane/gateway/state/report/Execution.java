@@ -126,7 +126,8 @@ public record Execution(
 
   /** Returns {@link #lastPrice} in the scale of an order's own symbol. */
   public long priceFor(Order order) {
-    for (Bearer bearer : facts.bearers) {
+    for (int i = 0; i < facts.bearers.size(); i++) {
+      Bearer bearer = facts.bearers.get(i);
       if (bearer.symbol == order.symbol) {
         return bearer.price;
       }
