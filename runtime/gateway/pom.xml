@@ -15,6 +15,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.twinlane</groupId>
+      <artifactId>twinlane-feed</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.twinlane</groupId>
       <artifactId>twinlane-adapter</artifactId>
       <version>${project.version}</version>
     </dependency>

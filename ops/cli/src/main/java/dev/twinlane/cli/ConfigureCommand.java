@@ -85,7 +85,7 @@ final class ConfigureCommand implements Callable<Integer> {
       out.println("  %-16s %-24s %s".formatted(node, address, news).stripTrailing());
     }
     for (FixSettings venue : config.venues()) {
-      describe(venue, config.topology().handledFeeds().findAny().isPresent());
+      describe(venue, config.topology().hasListedFeed() && venue.session().pricesFrom().isEmpty());
     }
     if (config.venues().size() > 1 && !result.created()) {
       out.println("If another venue now lists a restricted ticker, restrict that ticker again.");

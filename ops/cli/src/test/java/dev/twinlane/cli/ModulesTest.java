@@ -46,7 +46,7 @@ class ModulesTest {
           harness, api io wire state engine
           trail, api io wire log
           adapter, api
-          gateway, api io wire log adapter
+          gateway, api io wire log adapter feed
           node, api io wire state engine log trail adapter gateway feed
           server, api io wire state engine log trail adapter gateway feed node host
           admin, api io wire state engine log trail adapter gateway feed node host server output

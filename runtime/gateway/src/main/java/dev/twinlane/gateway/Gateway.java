@@ -1,5 +1,6 @@
 package dev.twinlane.gateway;
 
+import dev.twinlane.gateway.session.DataLine;
 import dev.twinlane.gateway.log.GatewayReplica;
 import dev.twinlane.gateway.serve.FeedServer;
 import dev.twinlane.gateway.serve.OperatorLinks;
@@ -45,6 +46,7 @@ public final class Gateway implements Agent {
   private final GatewayReplica replica;
   private final List<Schedule> schedules;
   private final List<LoginHolder> holders = new ArrayList<>();
+  private final List<DataLine> dataLines = new ArrayList<>();
   private final OldFills oldFills;
   private final OldFills oldOrders;
   private final WorkerLinks workers;
@@ -84,7 +86,9 @@ public final class Gateway implements Agent {
               schedule,
               replica.proposer(),
               switchboard);
-      holders.add(new LoginHolder(context, site, usualLeader));
+      DataLine dataLine = new DataLine(environment, topology, site, venue, replica::state);
+      dataLines.add(dataLine);
+      holders.add(new LoginHolder(context, site, usualLeader, dataLine));
     }
     oldFills = new OldFills(environment, replica.proposer(), FillFiles.Kind.FILLS);
     oldOrders = new OldFills(environment, replica.proposer(), FillFiles.Kind.ORDERS);
@@ -138,6 +142,7 @@ public final class Gateway implements Agent {
         holders.get(venue).setOtherIsDown(tendedPeer == ReplicatedLog.PeerState.DOWN);
         holders.get(venue).poll(replica.state(), givingWay(needed), nowNs);
       }
+      dataLines.get(venue).poll(nowNs);
       reachesVenue |= holders.get(venue).reachesVenue();
     }
   }

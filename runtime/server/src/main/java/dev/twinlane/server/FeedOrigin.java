@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Where the handlers of a {@link NamedFeed} get their data. Only the part of its kind is there. */
 public record FeedOrigin(@Nullable FeedSettings itch, @Nullable OwnFeedSettings own) {
+  /** That of a venue's data logins, whose settings are the venue's. */
+  public static final FeedOrigin VENUE = new FeedOrigin(null, null);
+
   public FeedOrigin(FeedSettings itch) {
     this(itch, null);
   }

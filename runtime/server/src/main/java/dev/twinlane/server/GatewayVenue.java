@@ -77,7 +77,7 @@ public final class GatewayVenue implements Venue {
 
   @Override
   public String whyTickersAreFixed() {
-    return topology.handledFeeds().findAny().isPresent()
+    return topology.hasListedFeed()
         ? "the feed handlers take their tickers from cluster.toml"
         : "";
   }

@@ -1,5 +1,7 @@
 package dev.twinlane.server;
 
+import dev.twinlane.wire.NamedFeed;
+import dev.twinlane.gateway.session.FixDataHandler;
 import dev.twinlane.feed.FeedSettings;
 import dev.twinlane.feed.FeedWarmup;
 import dev.twinlane.feed.own.OwnFeedHandler;
@@ -144,6 +146,9 @@ final class RunningNode implements Closeable {
     OwnFeedSettings own = config.own(feed).orElse(null);
     if (own != null) {
       return new OwnFeedHandler(environment, config.topology(), site, feed, own);
+    }
+    if (feed > 0 && config.topology().feed(feed).kind() == NamedFeed.Kind.FIX) {
+      return new FixDataHandler(environment, config.topology(), site, feed, config.venues());
     }
     FeedSettings itch = config.itch(feed).orElseThrow();
     FeedWarmup.run(environment, itch);

@@ -14,7 +14,9 @@ public record NamedFeed(String name, Kind kind, int logNode, SymbolRanges symbol
   public enum Kind {
     ITCH,
     /** A source that a firm's own adapter decodes. */
-    OWN
+    OWN,
+    /** A venue's data logins. */
+    FIX
   }
 
   public static final int MOST = 64;

@@ -136,6 +136,11 @@ public record Topology(
     return IntStream.rangeClosed(hasFeed ? 0 : 1, feeds.size());
   }
 
+  /** Returns whether any feed takes its tickers from the cluster's settings, as FIX data does not. */
+  public boolean hasListedFeed() {
+    return hasFeed || feeds.stream().anyMatch(feed -> feed.kind() != NamedFeed.Kind.FIX);
+  }
+
   /** Returns the feed whose handler an endpoint would be. It is negative for any other endpoint. */
   public static int feedAt(String endpoint) {
     return Names.laneOf(endpoint) - FEED_HANDLER;

@@ -1,5 +1,8 @@
 package dev.twinlane.sim;
 
+import dev.twinlane.gateway.LoginSettings;
+import dev.twinlane.gateway.Gateway;
+import dev.twinlane.gateway.session.FixDataHandler;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static dev.twinlane.fakes.World.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -59,7 +62,7 @@ final class FeedsCluster {
 
     void startSource(World world, TrueFeed feed, int number);
 
-    Agent handler(Environment environment, Topology topology, Site site, TrueFeed feed, int number);
+    Agent handler(Environment environment, FeedsCluster cluster, Site site, int number);
   }
 
   static final Kind ITCH =
@@ -70,16 +73,19 @@ final class FeedsCluster {
         }
 
         @Override
-        public Agent handler(
-            Environment env, Topology topology, Site site, TrueFeed feed, int number) {
+        public Agent handler(Environment env, FeedsCluster cluster, Site site, int number) {
+TrueFeed feed = cluster.feeds.get(number - 1);
           return Nodes.feedHandler(
-              env, topology, site, number, ItchPublisher.settings(feed, number), Passwords.NONE);
+              env, cluster.topology, site, number, ItchPublisher.settings(feed, number), Passwords.NONE);
         }
       };
 
   final World world;
   final Topology topology;
+  final List<FixSettings> venues;
   final List<TrueFeed> feeds = new ArrayList<>();
+
+  final List<FakeEndpoint<Gateway>> gateways = new ArrayList<>();
 
   /** By feed, and then by site. */
   final List<FakeEndpoint<Agent>> handlers = new ArrayList<>();
@@ -105,26 +111,29 @@ final class FeedsCluster {
     Settings settings = Settings.DEFAULTS.withFailureTimeoutMs(40);
     Topology shape =
         new Topology(7, 1, Topology.crossedLanes(LANES), settings, logNodes).withGateway();
-    List<NamedFeed> named = new ArrayList<>();
-    for (int number = 1; number <= kinds.size(); number++) {
+    boolean fixData = kinds.get(0).kind() == NamedFeed.Kind.FIX;
+    venues = IntStream.range(0, VENUES).mapToObj(number -> startVenue(number, fixData && number == 0)).toList();
+    List<NamedFeed> named = new ArrayList<>(FixDataHandler.feedsOf(shape, venues));
+    if (fixData) {
+      feeds.add(new TrueFeed("feed1", seed, IntStream.range(0, SYMBOLS_A_VENUE).toArray()));
+    }
+    int sharing = kinds.size() - named.size();
+    for (int first = named.size() * SYMBOLS_A_VENUE; named.size() < kinds.size(); first++) {
+      int number = named.size() + 1;
       int[] symbols =
-          IntStream.iterate(number - 1, i -> i < VENUES * SYMBOLS_A_VENUE, i -> i + kinds.size())
+          IntStream.iterate(first, i -> i < VENUES * SYMBOLS_A_VENUE, i -> i + sharing)
               .map(i -> VenueSymbols.first(i / SYMBOLS_A_VENUE) + i % SYMBOLS_A_VENUE)
               .toArray();
       feeds.add(new TrueFeed("feed" + number, seed + number, symbols));
       named.add(
           new NamedFeed(
-              "feed" + number,
-              kinds.get(number - 1).kind(),
-              logNodeOfFeed.apply(shape, number),
-              SymbolRanges.of(IntStream.of(symbols))));
+              "feed" + number, kinds.get(number - 1).kind(), logNodeOfFeed.apply(shape, number), SymbolRanges.of(IntStream.of(symbols))));
     }
     topology = shape.withFeeds(named);
     feeds.forEach(feed -> feed.busy = false);
-    List<FixSettings> venues = IntStream.range(0, VENUES).mapToObj(this::startVenue).toList();
     world.start(Names.WITNESS, env -> Nodes.witness(env, topology));
     for (Site site : Site.values()) {
-      startSite(site, venues);
+      startSite(site);
     }
     for (int i = 0; i < kinds.size(); i++) {
       startFeed(kinds.get(i), feeds.get(i), i + 1);
@@ -137,7 +146,9 @@ final class FeedsCluster {
     deploy();
   }
 
-  private FixSettings startVenue(int number) {
+  private FixSettings startVenue(int number, boolean hasData) {
+    var place = new LoginSettings.Place(Names.endpoint(SOURCES, 1), FixDataVendor.PORT);
+    var way = new LoginSettings.AtSite(List.of(place), List.of());
     String host = "venue" + number;
     world.start(host, FakeFixVenue::new);
     List<Instrument> symbols =
@@ -152,13 +163,14 @@ final class FeedsCluster {
             false,
             FakeFixVenue.COMP_ID,
             List.of("A" + number),
-            List.of(),
+            hasData ? List.of("DATA") : List.of(),
             1,
             symbols)
-        .numbered(number);
+        .numbered(number)
+.with(hasData ? List.of(new LoginSettings("DATA", "", "", List.of(), way, way)) : List.<LoginSettings>of());
   }
 
-  private void startSite(Site site, List<FixSettings> venues) {
+  private void startSite(Site site) {
     for (int number = 0; number < LANES; number++) {
       int lane = number;
       String node = topology.logNodes().name(site, lane);
@@ -173,7 +185,7 @@ final class FeedsCluster {
       world.start(Names.endpoint(node, 9), env -> Nodes.feedTap(env, topology, site, recent(node)));
     }
     String gateway = topology.gatewayEndpoint(site);
-    world.start(gateway, env -> Nodes.gateway(env, topology, site, venues, Passwords.NONE));
+    gateways.add(world.start(gateway, env -> (Gateway) Nodes.gateway(env, topology, site, venues, Passwords.NONE)));
     controls.add(
         world.start(
             Names.endpoint(Names.OPERATOR, 1 + site.ordinal()),
@@ -192,7 +204,7 @@ final class FeedsCluster {
       handlers.add(
           world.start(
               topology.feedEndpoint(site, number),
-              env -> kind.handler(env, topology, site, feed, number)));
+              env -> kind.handler(env, this, site, number)));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.twinlane.sim;
 
+import dev.twinlane.gateway.session.FixDataHandler;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static dev.twinlane.fakes.World.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -244,7 +245,6 @@ class FixClusterTest {
       setting.witnessQuotaBytes = 64 << 20;
       change.accept(setting);
       plan = setting.plan();
-      topology = plan.topology().withGateway();
       venue = world.start(VENUE, FakeFixVenue::new);
       venue.agent().oneLineOnly = seed % 4 < 2;
       market = venue.agent().market;
@@ -261,6 +261,8 @@ class FixClusterTest {
               List.of("DATA"),
               1,
               IntStream.range(0, 4).mapToObj(Instrument::numbered).toList());
+      Topology shape = plan.topology().withGateway();
+      topology = shape.withFeeds(FixDataHandler.feedsOf(shape, List.of(fix)));
       world.start(Names.WITNESS, env -> Nodes.witness(env, topology));
       for (Site site : Site.values()) {
         startSite(site, fix);
@@ -341,6 +343,8 @@ class FixClusterTest {
             env ->
                 Nodes.workerLane(env, topology, new WorkerLaneId(site, 1, lane), new Hooks(site)));
       }
+      world.start(
+          topology.feedEndpoint(site, 1), env -> new FixDataHandler(env, topology, site, 1, List.of(fix)));
       gateways.add(
           world.start(
               topology.gatewayEndpoint(site),

@@ -143,8 +143,10 @@ class SeveralFeedsTest {
     SplittableRandom random = new SplittableRandom(seed);
     List<FeedsCluster.Kind> all = new ArrayList<>(List.of(TextVendor.Way.values()));
     all.addAll(List.of(FeedsCluster.ITCH, FeedsCluster.ITCH));
-    List<FeedsCluster.Kind> kinds =
-        random.ints(1 + random.nextInt(4), 0, all.size()).mapToObj(all::get).toList();
+    List<FeedsCluster.Kind> kinds = new ArrayList<>(random.ints(1 + random.nextInt(4), 0, all.size()).mapToObj(all::get).toList());
+    if (seed % 2 == 0) {
+      kinds.set(0, FixDataVendor.KIND);
+    }
     new FeedFaults(new FeedsCluster(seed, 1 + random.nextInt(2), kinds), random).play();
   }
 }

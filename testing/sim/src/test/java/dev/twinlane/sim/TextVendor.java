@@ -52,7 +52,8 @@ final class TextVendor implements Agent, ByteStream.Handler {
     }
 
     @Override
-    public Agent handler(Environment env, Topology topology, Site site, TrueFeed feed, int number) {
+    public Agent handler(Environment env, FeedsCluster cluster, Site site, int number) {
+TrueFeed feed = cluster.feeds.get(number - 1);
       var access =
           this == TWO_LINES
               ? new OwnFeedSettings.Access(List.of(), lines(number), "eth0")
@@ -70,7 +71,7 @@ final class TextVendor implements Agent, ByteStream.Handler {
               "",
               access,
               access);
-      return new OwnFeedHandler(env, topology, site, number, settings);
+      return new OwnFeedHandler(env, cluster.topology, site, number, settings);
     }
   }
 

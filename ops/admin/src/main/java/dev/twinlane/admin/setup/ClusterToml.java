@@ -70,6 +70,7 @@ public final class ClusterToml {
         "venues",
         "feed",
         "feeds",
+        NamedFeedTables.DATA_HANDLERS,
         "nodes");
     Path data = directory(top, "data");
     Path archive = directory(top, "archive");
@@ -93,7 +94,7 @@ public final class ClusterToml {
     Topology shape = before == null ? asNew : grown(before.topology(), asNew);
     NamedFeedTables named =
         new NamedFeedTables(
-            top, venues, shape, before == null ? List.of() : before.topology().feeds());
+            top, venues, shape, before);
     topology = shape.withFeeds(named.feeds);
     ports = new Ports(topology, basePort, before == null ? Map.of() : before.endpoints());
     List<String> names = ClusterConfig.nodeNames(topology);

@@ -1,5 +1,9 @@
 package dev.twinlane.admin.setup;
 
+import dev.twinlane.server.ClusterConfig;
+import org.jspecify.annotations.Nullable;
+import dev.twinlane.gateway.session.FixDataHandler;
+import java.util.Collections;
 import dev.twinlane.admin.toml.Section;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.server.FeedOrigin;
@@ -23,6 +27,8 @@ import java.util.stream.IntStream;
  * own.
  */
 final class NamedFeedTables {
+  static final String DATA_HANDLERS = "data_handlers";
+
   private static final String COMMON_KEYS = "kind,symbols,venues,log_node";
 
   private final Section top;
@@ -35,13 +41,27 @@ final class NamedFeedTables {
   final List<NamedFeed> feeds = new ArrayList<>();
   final List<FeedOrigin> origins = new ArrayList<>();
 
-  /** The feeds of {@code before} stay on their log nodes, unless the file names others. */
-  NamedFeedTables(Section top, List<FixSettings> venues, Topology shape, List<NamedFeed> before) {
+  NamedFeedTables(Section top, List<FixSettings> venues, Topology shape, @Nullable ClusterConfig before) {
     this.top = top;
     this.venues = venues;
-    if (!top.has("feeds")) {
-      return;
+    // The former release could not read the settings of a cluster that has them.
+    boolean usual =
+        before == null
+            || top.has("feeds")
+            || !before.topology().feeds().isEmpty();
+    boolean dataHandlers = top.flag(DATA_HANDLERS, usual);
+    top.require(dataHandlers || !top.has("feeds"), DATA_HANDLERS, "[feeds.NAME] need data_handlers = true");
+    if (dataHandlers) {
+      feeds.addAll(FixDataHandler.feedsOf(shape, venues));
+      origins.addAll(Collections.nCopies(feeds.size(), FeedOrigin.VENUE));
     }
+    if (top.has("feeds")) {
+      readTables(shape, before == null ? List.of() : before.topology().feeds());
+    }
+  }
+
+  /** The feeds of {@code before} stay on their log nodes, unless the file names others. */
+  private void readTables(Topology shape, List<NamedFeed> before) {
     Section tables = top.table("feeds");
     List<String> names = tables.keys();
     top.require(!top.has("feed"), "feeds", "a cluster has [feed] or [feeds.NAME], not both");
@@ -52,13 +72,15 @@ final class NamedFeedTables {
         "feeds",
         "give the feed a name, as in [feeds.nasdaq]");
     top.require(
-        names.size() <= NamedFeed.MOST,
+        feeds.size() + names.size() <= NamedFeed.MOST,
         "feeds",
         "a cluster has at most " + NamedFeed.MOST + " feeds");
-    top.require(
-        venues.stream().allMatch(venue -> venue.dataLogins().isEmpty()),
-        "feeds",
-        "ticks come either from the venues' data_logins or from feeds");
+    for (NamedFeed data : feeds) {
+      venues.stream()
+          .filter(venue -> data.symbols().has(venue.firstSymbol()))
+          .flatMapToInt(NamedFeedTables::symbolsOf)
+          .forEach(symbol -> owners.put(symbol, data.name()));
+    }
     venues.forEach(venue -> symbolsOf(venue).forEach(one -> numbers.put(listed(one).name(), one)));
     divide(tables, names);
     for (String name : names) {
@@ -90,6 +112,10 @@ final class NamedFeedTables {
       Section table = tables.table(name);
       for (String listed : table.texts("venues")) {
         FixSettings venue = venue(table, listed);
+        table.require(
+            venue.dataLogins().isEmpty() && venue.session().pricesFrom().isEmpty(),
+            "venues",
+            listed + " has data_logins or prices_from, and so needs no feed");
         String other = ofVenue.put(listed, name);
         table.require(other == null, "venues", listed + " is already a venue of the feed " + other);
         symbolsOf(venue).forEach(symbol -> owners.putIfAbsent(symbol, name));

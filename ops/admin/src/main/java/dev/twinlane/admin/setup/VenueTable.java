@@ -84,7 +84,8 @@ final class VenueTable {
           "prices_from is for a venue without data_logins, and names one that has them");
       return "";
     }
-    return table.has("prices_from") ? table.choice("prices_from", sources) : sources.get(0);
+    String usual = top.has("feeds") ? "" : sources.get(0);
+    return table.has("prices_from") ? table.choice("prices_from", sources) : usual;
   }
 
   private static void checkPricings(Section table, FixSettings venue, FixSettings source) {

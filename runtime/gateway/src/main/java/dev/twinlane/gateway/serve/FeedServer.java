@@ -1,5 +1,6 @@
 package dev.twinlane.gateway.serve;
 
+import dev.twinlane.wire.NamedFeed;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.log.GatewayReplica;
@@ -28,8 +29,11 @@ public final class FeedServer extends StreamServer {
 
   private final TreeMap<Long, DirectBuffer> runs = new TreeMap<>();
 
-  /** Whether it has no ticks, and gives only the days and the time. */
-  private final boolean onlyDays;
+  private final boolean hasDataLogins;
+  private final boolean hasNamedFeeds;
+
+  /** The last day of which it has had a tick. */
+  private int tickedDay;
 
   /** By their numbers, the latest gaps that concern only one of several venues. */
   private final TreeMap<Long, Integer> venueOfGap = new TreeMap<>();
@@ -46,7 +50,13 @@ public final class FeedServer extends StreamServer {
     super(replica, topology.settings());
     this.clock = clock;
     this.venues = venues;
-    onlyDays = venues.stream().allMatch(venue -> venue.dataLogins().isEmpty());
+    hasDataLogins = venues.stream().anyMatch(venue -> !venue.dataLogins().isEmpty());
+    hasNamedFeeds = !topology.feeds().isEmpty();
+  }
+
+  /** Returns whether handlers have the ticks, so that it gives only the days and the time. */
+  private boolean givesOnlyDays() {
+    return !hasDataLogins || (hasNamedFeeds && replica.state().version() >= NamedFeed.SINCE);
   }
 
   public void onGap(long sequence, int venue) {
@@ -58,6 +68,7 @@ public final class FeedServer extends StreamServer {
 
   public void onTicks(byte[] encoded) {
     DirectBuffer run = new UnsafeBuffer(encoded);
+    tickedDay = Sequences.day(Ticks.firstSequence(run, 0));
     runs.put(Ticks.firstSequence(run, 0), run);
     bytes += encoded.length + RUN_OVERHEAD_BYTES;
     while (bytes > KEPT_BYTES) {
@@ -80,7 +91,7 @@ public final class FeedServer extends StreamServer {
   long timeNs(GatewayState state) {
     long logNs = state.timeNs();
     if (state.feed().isOpen()) {
-      return onlyDays ? logNs : state.feed().timeNs(logNs);
+      return givesOnlyDays() ? logNs : state.feed().timeNs(logNs);
     }
     long clockNs = clock.timeNs();
     long evenNs = Math.max(logNs - Feed.TICK_LAG_NS, Math.min(logNs, clockNs - lagNs));
@@ -114,6 +125,12 @@ public final class FeedServer extends StreamServer {
     if (run != null && sequence < Ticks.nextSequence(run.getValue(), 0)) {
       sendTicks(link, run.getValue(), Ticks.count(run.getValue().capacity()));
       return Ticks.nextSequence(run.getValue(), 0);
+    }
+    if (hasNamedFeeds && givesOnlyDays() && Sequences.day(sequence) != tickedDay) {
+      // The numbers stand for gaps of the data logins, which their handlers tell.
+      long end = Math.min(published(), day.closeSequence());
+      StreamMessage.CODEC.send(link, new StreamMessage.Skip(sequence, end));
+      return end;
     }
     Integer venue = venueOfGap.get(sequence);
     if (venue != null) {

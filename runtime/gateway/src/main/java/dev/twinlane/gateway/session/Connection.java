@@ -1,5 +1,6 @@
 package dev.twinlane.gateway.session;
 
+import java.util.function.BiFunction;
 import com.paritytrading.philadelphia.FIXMessage;
 import dev.twinlane.gateway.fix.Fields;
 import dev.twinlane.gateway.fix.FixReader;
@@ -76,6 +77,10 @@ abstract class Connection implements ByteStream.Handler {
   record Ending(Cause cause, String problem) {}
 
   Connection(SiteContext context, Route route) {
+    this(context, route, context.environment()::openStream);
+  }
+
+  Connection(SiteContext context, Route route, BiFunction<ByteStream.Target, ByteStream.Handler, ByteStream> open) {
     this.context = context;
     this.route = route;
     login = route.login;
@@ -86,7 +91,7 @@ abstract class Connection implements ByteStream.Handler {
     bornNs = context.environment().nowNs();
     heardNs = bornNs;
     route.headerTags.forEach(field -> header.add(field.tag(), field.value()));
-    stream = context.environment().openStream(address, this);
+    stream = open.apply(address, this);
     context.switchboard().add(this);
   }
 
@@ -204,6 +209,12 @@ abstract class Connection implements ByteStream.Handler {
       say(Outgoing.Word.TEST_REQUEST, "time-" + askedTimeNs);
     }
     askedTime = needsTime;
+  }
+
+  /** Notes that the venue was heard, where another thread reads the socket. */
+  final void onAlive() {
+    heardNs = context.environment().nowNs();
+    tested = false;
   }
 
   final void giveUp(Cause cause, String problem) {

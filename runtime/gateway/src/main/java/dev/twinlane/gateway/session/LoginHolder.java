@@ -35,6 +35,7 @@ public final class LoginHolder {
   private final Site site;
   private final Map<String, LoginSlot> orderSlots = new LinkedHashMap<>();
   private final LoginSlot dataSlot;
+  private final DataLine dataLine;
   private final List<LoginSlot> slots = new ArrayList<>();
   private final Heartbeats heartbeats;
   private final List<DropCopy> dropCopies = new ArrayList<>();
@@ -56,7 +57,8 @@ public final class LoginHolder {
    * The follower learns of a commit first, so the first order login is at home there. The data is
    * at home where it is logged.
    */
-  public LoginHolder(SiteContext context, Site site, Site usualLeader) {
+  public LoginHolder(SiteContext context, Site site, Site usualLeader, DataLine dataLine) {
+    this.dataLine = dataLine;
     this.context = context;
     this.site = site;
     dialling = new LoginSlot.Dialling(context, site);
@@ -108,13 +110,10 @@ public final class LoginHolder {
     dataDials = last.login().equals(lastForData) ? dataDials % dataRoutes.size() + 1 : 1;
     lastForData = last.login();
     int next = context.venue().dataLogins().indexOf(lastForData) + dataDials;
-    Transcript transcript = new Transcript(context.secrets());
-    return new DataConnection(
-        context,
-        dataRoutes.get(next % dataRoutes.size()),
-        new FixMarketData(
-            context.venue().tickers(), text -> context.environment().alarm(transcript.text(text))),
-        lateness);
+    Route route = dataRoutes.get(next % dataRoutes.size());
+    return dataLine.isInUse()
+        ? dataLine.dial(context, route)
+        : new DataConnection(context, route, lateness, dataLine::isInUse);
   }
 
   /** Says whether neither this site nor the witness has heard the other for a failure timeout. */

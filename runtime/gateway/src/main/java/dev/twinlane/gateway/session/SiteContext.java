@@ -46,12 +46,7 @@ public record SiteContext(
         venue,
         passwords,
         tickers,
-        new Borrowers(
-            tickers,
-            venues.stream()
-                .filter(other -> other.borrowsPricesOf(venue))
-                .map(other -> new Tickers(other, () -> state.get().symbols()))
-                .toList()),
+        Borrowers.of(tickers, venue, venues, () -> state.get().symbols()),
         own,
         new OrderMapping(venue, tickers, dialect),
         new ReportMapping(

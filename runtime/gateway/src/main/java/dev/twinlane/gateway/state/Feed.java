@@ -23,7 +23,7 @@ public final class Feed {
   public static final long TICK_LAG_NS = 10_000_000L;
 
   /** A quiet connection shows within this that it lives. */
-  private static final long GRACE_NS = 750_000_000L;
+  public static final long GRACE_NS = 750_000_000L;
 
   private final Effects effects;
   private final List<Day> days = new ArrayList<>();

@@ -1,5 +1,6 @@
 package dev.twinlane.gateway.warmup;
 
+import dev.twinlane.gateway.session.DataLine;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.Passwords;
@@ -92,7 +93,7 @@ final class PaperDay implements Effects {
               schedule,
               atSite.proposer(),
               switchboard);
-      holder = new LoginHolder(context, site, Site.NORTH);
+      holder = new LoginHolder(context, site, Site.NORTH, new DataLine(atSite::state));
       workers = new WorkerLinks(atSite, clock, List.of(VENUE));
       reports = new ReportServer(atSite, TOPOLOGY);
       worker = new PaperLink(workers);

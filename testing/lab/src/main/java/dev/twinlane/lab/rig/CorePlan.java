@@ -197,6 +197,7 @@ final class CorePlan implements AutoCloseable {
     Topology topology = config.topology();
     List<BusyThread> links = new ArrayList<>();
     List<BusyThread> emitters = new ArrayList<>();
+    List<BusyThread> namedFeeds = new ArrayList<>();
     shaper.routes().stream()
         .map(route -> new BusyThread(ShaperProcess.NAME, Shaper.threadName(route.thread())))
         .distinct()
@@ -209,6 +210,8 @@ final class CorePlan implements AutoCloseable {
           if (Names.siteOf(node).orElseThrow() == home) {
             emitters.add(busy);
           }
+        } else if (Topology.feedAt(endpoint) > 0) {
+          namedFeeds.add(busy);
         } else if (!node.equals(Names.WITNESS)) {
           links.add(busy);
         }
@@ -223,6 +226,6 @@ final class CorePlan implements AutoCloseable {
             .filter(node -> Names.isLogNode(node) && Nodes.tapsRunApart(topology))
             .map(node -> new BusyThread(node, Nodes.tapThread(node)))
             .toList();
-    return List.of(links, emitters, sockets, taps);
+    return List.of(links, emitters, sockets, taps, namedFeeds);
   }
 }

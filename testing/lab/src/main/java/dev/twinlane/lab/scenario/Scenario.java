@@ -194,7 +194,7 @@ public record Scenario(
             0,
             real.settings(),
             real.hasGateway(),
-            real.handledFeeds().findAny().isPresent());
+            real.hasListedFeed());
     for (PlannedFault fault : faults) {
       if (shape.nodes().stream().noneMatch(fault.effect()::hits)) {
         throw new BadInputException(

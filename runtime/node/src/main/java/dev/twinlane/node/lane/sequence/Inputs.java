@@ -64,12 +64,17 @@ public final class Inputs implements Agent {
         return false;
       }
     }
+    boolean lacksAll = false;
     for (int i = 0; i < named.size(); i++) {
-      if (named.get(i).source.identity(nowNs) != null) {
-        return true;
+      // A data login moves to a site whose gateway serves, and so to one that can lead.
+      if (named.get(i).feed.kind() != NamedFeed.Kind.FIX) {
+        if (named.get(i).source.identity(nowNs) != null) {
+          return true;
+        }
+        lacksAll = namedInUse;
       }
     }
-    return !namedInUse;
+    return !lacksAll;
   }
 
   long feedUnheardNs(long nowNs) {
