@@ -114,11 +114,11 @@ public final class TickRecorder implements TickPort {
     return presentNs;
   }
 
-  /** A trade from before a loss is left out, since the lanes may have had it. */
+  /** After a loss, trades from before it are left out, since the source may be repeating them. */
   @Override
   public void add(long timeNs, TickKind kind, int symbol, long price, long size) {
     onHeard(timeNs);
-    if (kind != TickKind.TRADE || timeNs >= lostUntilNs) {
+    if (kind != TickKind.TRADE || timeNs >= lostUntilNs || lastTradeNs >= lostUntilNs) {
       lastTradeNs = kind == TickKind.TRADE ? latestNs : lastTradeNs;
       tape.add(latestNs, Ticks.firstWord(kind, symbol, price), size);
     }
@@ -141,7 +141,7 @@ public final class TickRecorder implements TickPort {
   @Override
   public void onLoss() {
     beginBatch();
-    advanceTo(presentNs);
+    advanceTo(Math.max(presentNs, lastTradeNs + 1));
     lostUntilNs = latestNs;
     inLoss = true;
     losses++;
