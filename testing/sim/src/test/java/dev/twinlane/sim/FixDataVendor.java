@@ -1,5 +1,6 @@
 package dev.twinlane.sim;
 
+import java.util.regex.Matcher;
 import dev.twinlane.fakes.World;
 import org.agrona.concurrent.UnsafeBuffer;
 import dev.twinlane.api.TickKind;
@@ -47,12 +48,14 @@ final class FixDataVendor implements Agent, ByteStream.Handler {
         }
       };
 
+  private static final Pattern MESSAGE = Pattern.compile("8=FIX.*?\\|10=\\d{3}\\|");
   private static final long TURN_NS = 2 * MILLISECOND_NS;
 
   private final Environment environment;
   private final TrueFeed feed;
   private final ByteArrayOutputStream unsent = new ByteArrayOutputStream();
   private final Map<String, String> requests = new HashMap<>();
+  private final Map<ByteStream, String> unread = new HashMap<>();
   private @Nullable ByteStream session;
   private String login = "";
   private long number;
@@ -112,11 +115,14 @@ final class FixDataVendor implements Agent, ByteStream.Handler {
   @Override
   public void onOpen(ByteStream stream) {}
 
-  /** The client's messages are short, and come whole. */
   @Override
   public void onBytes(ByteStream stream, DirectBuffer buffer, int offset, int length) {
-    String text = buffer.getStringWithoutLengthAscii(offset, length).replace('\u0001', '|');
-    Pattern.compile("(?=8=FIX)").splitAsStream(text).map(FakeFixMessage::new).forEach(message -> take(stream, message));
+    String text = unread.getOrDefault(stream, "") + buffer.getStringWithoutLengthAscii(offset, length).replace('\u0001', '|');
+    int end = 0;
+    for (Matcher message = MESSAGE.matcher(text); message.find(); end = message.end()) {
+      take(stream, new FakeFixMessage(message.group()));
+    }
+    unread.put(stream, text.substring(end));
   }
 
   private void take(ByteStream stream, FakeFixMessage message) {

@@ -162,10 +162,12 @@ TrueFeed feed = cluster.feeds.get(number - 1);
   @Override
   public void onOpen(ByteStream stream) {}
 
-  /** Any bytes are a subscription. One that is allowed one connection ends the other. */
+  /** Any line is a subscription. One that is allowed one connection ends the other. */
   @Override
   public void onBytes(ByteStream stream, DirectBuffer buffer, int offset, int length) {
-    if (way == Way.ONE_CONNECTION) {
+    if (buffer.getByte(offset + length - 1) != '\n') {
+      return;
+    } else if (way == Way.ONE_CONNECTION) {
       sessions.keySet().stream().filter(other -> !other.equals(stream)).forEach(ByteStream::close);
       sessions.keySet().retainAll(List.of(stream));
     }

@@ -24,6 +24,9 @@ final class Book {
   boolean awaitsSnapshot = true;
   boolean showsDepth;
 
+  /** Whether the {@link Directory} has it under its ticker. */
+  boolean followed;
+
   /** The ID of the last request for its snapshot alone. */
   String question = "";
 

@@ -37,16 +37,22 @@ final class Directory {
   @Nullable Book follow(Book book) {
     TickerKey ticker = new TickerKey().set(book.instrument.name());
     tickers.add(ticker);
-    return byTicker.put(ticker, book);
+    Book former = byTicker.put(ticker, book);
+    if (former != null) {
+      former.followed = false;
+    }
+    book.followed = true;
+    return former;
   }
 
   /** Returns whether the book was followed. */
   boolean drop(Book book) {
+    book.followed = false;
     return byTicker.remove(sought.set(book.instrument.name()), book);
   }
 
   boolean isFollowed(Book book) {
-    return book.equals(byTicker.get(sought.set(book.instrument.name())));
+    return book.followed;
   }
 
   /** A new request may be answered under a new name. */

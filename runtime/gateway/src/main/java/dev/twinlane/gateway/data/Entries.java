@@ -322,7 +322,9 @@ final class Entries {
 
   /** A change keeps what it does not name. An index of -1 adds the entry. */
   private void replace(int index, DataEntry entry) {
-    Shown former = index >= 0 ? remove(index) : null;
+    // Most entries take the place of a side's only one, which then stays where it is.
+    boolean inPlace = index == 0 && entries.size() == 1 && entries.get(0).id.isEmpty();
+    Shown former = inPlace ? entries.get(0) : index >= 0 ? remove(index) : null;
     boolean changes = former != null && entry.action != DataEntry.NEW;
     dropsSilently |= former != null && !changes;
     // An entry that is added again had fallen off, which a quote in doubt must still see.
@@ -338,10 +340,13 @@ final class Entries {
             ? shown.inactive
             : entry.inactive;
     MalformedException.check(entries.size() < MAX_ENTRIES, "a book has over 10,000 entries a side");
-    boolean placed = entry.position() > 0;
-    entries.add(
-        placed ? (int) Math.min(entry.position() - 1, entries.size()) : entries.size(), shown);
-    deepestPosition = Math.max(deepestPosition, entry.position());
+    long position = entry.position();
+    if (!inPlace) {
+      entries.add(position > 0 ? (int) Math.min(position - 1, entries.size()) : entries.size(), shown);
+    } else if (!shown.equals(former)) {
+      entries.set(0, shown);
+    }
+    deepestPosition = Math.max(deepestPosition, position);
   }
 
   private void keepFirst(int count) {

@@ -42,7 +42,16 @@ public final class FixMarketData implements MarketData {
   /** The ID of a request for a snapshot alone begins so. */
   private static final String QUESTION = "SNAP";
 
+  /** The ID of a subscription begins so, and goes on with the symbol's number. */
+  private static final String PLAIN = "MD";
+
+  private static final int MOST_NUMBER_DIGITS = 5;
+
   private final Consumer<String> alarms;
+
+  /** By number, the books that no operator has changed since they were configured. */
+  private final @Nullable Book[] plainBooks;
+
   private final Map<Integer, Book> bookByNumber = new TreeMap<>();
   private final Set<Book> unasked = new LinkedHashSet<>();
   private final Directory directory;
@@ -70,6 +79,7 @@ public final class FixMarketData implements MarketData {
   public FixMarketData(List<Instrument> symbols, Consumer<String> alarms) {
     this.alarms = alarms;
     directory = new Directory(alarms);
+    plainBooks = new Book[symbols.size()];
     for (int number = 0; number < symbols.size(); number++) {
       list(number, symbols.get(number));
     }
@@ -83,6 +93,9 @@ public final class FixMarketData implements MarketData {
     boolean followed = directory.drop(book) && book.instrument.name().equals(instrument.name());
     book.instrument = instrument;
     bookByRequest.put(requestId(book), book);
+    if (symbol < plainBooks.length) {
+      plainBooks[symbol] = instrument.lineage().revision() == 0 ? book : null;
+    }
     if (instrument.lineage().delisted()) {
       unasked.remove(book);
       return;
@@ -140,6 +153,10 @@ public final class FixMarketData implements MarketData {
         String former = subscriptions.remove(ended);
         if (former != null) {
           endedRequests.add(former);
+          Book served = bookByRequest.get(former);
+          if (served != null && served.number < plainBooks.length) {
+            plainBooks[served.number] = null;
+          }
           return request(former, UNSUBSCRIBE, ended);
         }
         book.askedAs = ticker;
@@ -201,6 +218,13 @@ public final class FixMarketData implements MarketData {
   @Override
   public void decode(FIXMessage message, TickSink ticks) {
     Fields fields = new Fields(message);
+    Book plain = fields.is(Tags.MSG_TYPE, "X") ? bookOfPlainRequest(message) : null;
+    if (plain != null) {
+      teller.begin(ticks);
+      onRefresh(message, plain, sentNs(fields));
+      teller.end();
+      return;
+    }
     String request = text(message, REQUEST_ID);
     if (endedRequests.contains(request)) {
       return;
@@ -225,6 +249,27 @@ public final class FixMarketData implements MarketData {
     teller.end();
   }
 
+  /**
+   * Finds the book of a request for a symbol as the settings list it, with no string and no hash.
+   * Nearly all refreshes name such a request. It returns null for any other.
+   */
+  private @Nullable Book bookOfPlainRequest(FIXMessage message) {
+    CharSequence id = message.valueOf(REQUEST_ID);
+    int length = id == null ? 0 : id.length() - PLAIN.length();
+    if (id == null || length < 1 || length > MOST_NUMBER_DIGITS) {
+      return null;
+    }
+    int number = 0;
+    for (int i = 0; i < id.length(); i++) {
+      int digit = id.charAt(i) - '0';
+      if (i < PLAIN.length() ? id.charAt(i) != PLAIN.charAt(i) : digit < 0 || digit > 9) {
+        return null;
+      }
+      number = i < PLAIN.length() ? 0 : 10 * number + digit;
+    }
+    return number < plainBooks.length ? plainBooks[number] : null;
+  }
+
   private static long sentNs(Fields message) {
     return FixValues.timestampNs(message.value(Tags.SENDING_TIME));
   }
@@ -236,7 +281,7 @@ public final class FixMarketData implements MarketData {
 
   private static String requestId(Book book) {
     long revision = book.instrument.lineage().revision();
-    return "MD" + book.number + (revision == 0 ? "" : "." + revision);
+    return PLAIN + book.number + (revision == 0 ? "" : "." + revision);
   }
 
   private FixWriter request(String id, char type, String ticker) {
