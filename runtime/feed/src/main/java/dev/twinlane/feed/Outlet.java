@@ -49,6 +49,11 @@ final class Outlet {
     return symbols.length;
   }
 
+  /** A feed of FIX data has a number for every symbol that its venue may ever list. */
+  boolean hasOnlyListedSymbols() {
+    return restating != Restating.NEVER;
+  }
+
   boolean restatesAtTheOpenOf(int day) {
     return restating == Restating.EACH_DAY
         || (restating == Restating.FROM_THE_SECOND_DAY && day > 1);
@@ -56,7 +61,7 @@ final class Outlet {
 
   /** Keeps clear of the values that {@link FeedPlaces.Place} has a use for. */
   private static long positive(long id) {
-    return id & Long.MAX_VALUE | 1;
+    return (id & Long.MAX_VALUE) | 1;
   }
 
   StreamMessage.Source numbering(VenueDays days) {

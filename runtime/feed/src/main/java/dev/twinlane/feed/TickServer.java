@@ -231,7 +231,11 @@ final class TickServer extends StreamService {
         && healthy
         && givesQuotes
         && clock.provenNs() > Math.max(ask.afterNs(), today.openNs())) {
-      List<byte[]> runs = tape.next() == 0 ? List.of() : tape.quotesAt(tape.next()).asRuns();
+      Quotes quotes =
+          tape.next() == 0
+              ? new Quotes(openingTicks / Quotes.PER_SYMBOL)
+              : tape.quotesAt(tape.next());
+      List<byte[]> runs = quotes.asRuns(outlet.hasOnlyListedSymbols());
       runs.forEach(run -> outlet.renumber(new UnsafeBuffer(run), Ticks.count(run.length)));
       StreamMessage.CODEC.send(
           link,

@@ -1,11 +1,11 @@
 package dev.twinlane.gateway;
 
-import dev.twinlane.gateway.session.DataLine;
 import dev.twinlane.gateway.log.GatewayReplica;
 import dev.twinlane.gateway.serve.FeedServer;
 import dev.twinlane.gateway.serve.OperatorLinks;
 import dev.twinlane.gateway.serve.ReportServer;
 import dev.twinlane.gateway.serve.WorkerLinks;
+import dev.twinlane.gateway.session.DataLine;
 import dev.twinlane.gateway.session.LoginHolder;
 import dev.twinlane.gateway.session.Schedule;
 import dev.twinlane.gateway.session.SiteContext;

@@ -77,9 +77,7 @@ public final class GatewayVenue implements Venue {
 
   @Override
   public String whyTickersAreFixed() {
-    return topology.hasListedFeed()
-        ? "the feed handlers take their tickers from cluster.toml"
-        : "";
+    return topology.hasListedFeed() ? "the feed handlers take their tickers from cluster.toml" : "";
   }
 
   @Override

@@ -1,12 +1,11 @@
 package dev.twinlane.server;
 
-import dev.twinlane.wire.NamedFeed;
-import dev.twinlane.gateway.session.FixDataHandler;
 import dev.twinlane.feed.FeedSettings;
 import dev.twinlane.feed.FeedWarmup;
 import dev.twinlane.feed.own.OwnFeedHandler;
 import dev.twinlane.feed.own.OwnFeedSettings;
 import dev.twinlane.gateway.Passwords;
+import dev.twinlane.gateway.session.FixDataHandler;
 import dev.twinlane.gateway.warmup.Warmup;
 import dev.twinlane.host.Address;
 import dev.twinlane.host.Console;
@@ -36,6 +35,7 @@ import dev.twinlane.node.worker.WorkerLoad;
 import dev.twinlane.state.MemoryBudget;
 import dev.twinlane.trail.StoredTrail;
 import dev.twinlane.trail.TrailService;
+import dev.twinlane.wire.NamedFeed;
 import dev.twinlane.wire.Topology;
 import java.io.Closeable;
 import java.io.IOException;

@@ -149,7 +149,7 @@ public sealed interface StreamMessage {
   record AskQuotes(long afterNs) implements StreamMessage {}
 
   /**
-   * The bids and asks that hold before the item {@code next}. Empty sides are left out.
+   * The bids and asks that hold before the item {@code next}.
    *
    * @param timeNs no later tick is older
    * @param runs runs of {@link Ticks}, whose headers mean nothing

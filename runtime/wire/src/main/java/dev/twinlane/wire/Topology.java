@@ -136,7 +136,9 @@ public record Topology(
     return IntStream.rangeClosed(hasFeed ? 0 : 1, feeds.size());
   }
 
-  /** Returns whether any feed takes its tickers from the cluster's settings, as FIX data does not. */
+  /**
+   * Returns whether any feed takes its tickers from the cluster's settings, as FIX data does not.
+   */
   public boolean hasListedFeed() {
     return hasFeed || feeds.stream().anyMatch(feed -> feed.kind() != NamedFeed.Kind.FIX);
   }

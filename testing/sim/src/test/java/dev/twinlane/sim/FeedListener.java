@@ -98,6 +98,14 @@ final class FeedListener implements Strategy {
     return views.stream().filter(view -> view.feed.equals(feed)).findAny().orElseThrow().lastTrade;
   }
 
+  /** Returns how many sides it has been told are empty. */
+  long emptySides() {
+    return views.stream()
+        .flatMap(view -> view.quotes.values().stream())
+        .filter(size -> size == 0)
+        .count();
+  }
+
   /** Returns the sides whose last quote at the source it does not show. */
   List<String> unknownQuotes() {
     List<String> unknown = new ArrayList<>();

@@ -1,8 +1,5 @@
 package dev.twinlane.sim;
 
-import dev.twinlane.gateway.LoginSettings;
-import dev.twinlane.gateway.Gateway;
-import dev.twinlane.gateway.session.FixDataHandler;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static dev.twinlane.fakes.World.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,8 +10,11 @@ import dev.twinlane.fakes.FakeEndpoint;
 import dev.twinlane.fakes.World;
 import dev.twinlane.fakes.fix.FakeFixVenue;
 import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.gateway.Gateway;
 import dev.twinlane.gateway.GatewayControl;
+import dev.twinlane.gateway.LoginSettings;
 import dev.twinlane.gateway.Passwords;
+import dev.twinlane.gateway.session.FixDataHandler;
 import dev.twinlane.io.Agent;
 import dev.twinlane.io.Environment;
 import dev.twinlane.io.Names;
@@ -74,9 +74,14 @@ final class FeedsCluster {
 
         @Override
         public Agent handler(Environment env, FeedsCluster cluster, Site site, int number) {
-TrueFeed feed = cluster.feeds.get(number - 1);
+          TrueFeed feed = cluster.feeds.get(number - 1);
           return Nodes.feedHandler(
-              env, cluster.topology, site, number, ItchPublisher.settings(feed, number), Passwords.NONE);
+              env,
+              cluster.topology,
+              site,
+              number,
+              ItchPublisher.settings(feed, number),
+              Passwords.NONE);
         }
       };
 
@@ -112,7 +117,10 @@ TrueFeed feed = cluster.feeds.get(number - 1);
     Topology shape =
         new Topology(7, 1, Topology.crossedLanes(LANES), settings, logNodes).withGateway();
     boolean fixData = kinds.get(0).kind() == NamedFeed.Kind.FIX;
-    venues = IntStream.range(0, VENUES).mapToObj(number -> startVenue(number, fixData && number == 0)).toList();
+    venues =
+        IntStream.range(0, VENUES)
+            .mapToObj(number -> startVenue(number, fixData && number == 0))
+            .toList();
     List<NamedFeed> named = new ArrayList<>(FixDataHandler.feedsOf(shape, venues));
     if (fixData) {
       feeds.add(new TrueFeed("feed1", seed, IntStream.range(0, SYMBOLS_A_VENUE).toArray()));
@@ -127,7 +135,10 @@ TrueFeed feed = cluster.feeds.get(number - 1);
       feeds.add(new TrueFeed("feed" + number, seed + number, symbols));
       named.add(
           new NamedFeed(
-              "feed" + number, kinds.get(number - 1).kind(), logNodeOfFeed.apply(shape, number), SymbolRanges.of(IntStream.of(symbols))));
+              "feed" + number,
+              kinds.get(number - 1).kind(),
+              logNodeOfFeed.apply(shape, number),
+              SymbolRanges.of(IntStream.of(symbols))));
     }
     topology = shape.withFeeds(named);
     feeds.forEach(feed -> feed.busy = false);
@@ -167,7 +178,10 @@ TrueFeed feed = cluster.feeds.get(number - 1);
             1,
             symbols)
         .numbered(number)
-.with(hasData ? List.of(new LoginSettings("DATA", "", "", List.of(), way, way)) : List.<LoginSettings>of());
+        .with(
+            hasData
+                ? List.of(new LoginSettings("DATA", "", "", List.of(), way, way))
+                : List.<LoginSettings>of());
   }
 
   private void startSite(Site site) {
@@ -185,7 +199,9 @@ TrueFeed feed = cluster.feeds.get(number - 1);
       world.start(Names.endpoint(node, 9), env -> Nodes.feedTap(env, topology, site, recent(node)));
     }
     String gateway = topology.gatewayEndpoint(site);
-    gateways.add(world.start(gateway, env -> (Gateway) Nodes.gateway(env, topology, site, venues, Passwords.NONE)));
+    gateways.add(
+        world.start(
+            gateway, env -> (Gateway) Nodes.gateway(env, topology, site, venues, Passwords.NONE)));
     controls.add(
         world.start(
             Names.endpoint(Names.OPERATOR, 1 + site.ordinal()),
@@ -203,8 +219,7 @@ TrueFeed feed = cluster.feeds.get(number - 1);
     for (Site site : Site.values()) {
       handlers.add(
           world.start(
-              topology.feedEndpoint(site, number),
-              env -> kind.handler(env, this, site, number)));
+              topology.feedEndpoint(site, number), env -> kind.handler(env, this, site, number)));
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.twinlane.sim;
 
-import dev.twinlane.gateway.session.FixDataHandler;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static dev.twinlane.fakes.World.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,6 +15,7 @@ import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.Gateway;
 import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.gateway.Passwords;
+import dev.twinlane.gateway.session.FixDataHandler;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.LaneHooks;
@@ -344,7 +344,8 @@ class FixClusterTest {
                 Nodes.workerLane(env, topology, new WorkerLaneId(site, 1, lane), new Hooks(site)));
       }
       world.start(
-          topology.feedEndpoint(site, 1), env -> new FixDataHandler(env, topology, site, 1, List.of(fix)));
+          topology.feedEndpoint(site, 1),
+          env -> new FixDataHandler(env, topology, site, 1, List.of(fix)));
       gateways.add(
           world.start(
               topology.gatewayEndpoint(site),

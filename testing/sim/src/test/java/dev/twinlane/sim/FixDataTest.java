@@ -1,9 +1,11 @@
 package dev.twinlane.sim;
 
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import dev.twinlane.gateway.GatewayControl;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.twinlane.gateway.GatewayControl;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
 /** What strategies hear of FIX market data that handlers read. */
 class FixDataTest {
   private static FeedsCluster trading(FeedsCluster.Kind... kinds) {
@@ -56,6 +58,9 @@ class FixDataTest {
   }
 
   private static GatewayControl.LoginStatus dataLogin(FeedsCluster cluster) {
-    return status(cluster).logins().stream().filter(GatewayControl.LoginStatus::forData).findAny().orElseThrow();
+    return status(cluster).logins().stream()
+        .filter(GatewayControl.LoginStatus::forData)
+        .findAny()
+        .orElseThrow();
   }
 }

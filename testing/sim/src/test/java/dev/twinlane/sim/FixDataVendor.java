@@ -1,30 +1,32 @@
 package dev.twinlane.sim;
 
-import java.util.regex.Matcher;
-import dev.twinlane.fakes.World;
-import org.agrona.concurrent.UnsafeBuffer;
+import static dev.twinlane.fakes.World.MILLISECOND_NS;
+
 import dev.twinlane.api.TickKind;
-import dev.twinlane.io.Site;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
-import dev.twinlane.io.Names;
-import dev.twinlane.wire.NamedFeed;
-import java.util.Map;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.HashMap;
+import dev.twinlane.fakes.FakeStreams;
+import dev.twinlane.fakes.World;
+import dev.twinlane.fakes.fix.FakeFixMessage;
 import dev.twinlane.gateway.fix.FixValues;
 import dev.twinlane.gateway.session.FixDataHandler;
-import dev.twinlane.fakes.FakeStreams;
-import dev.twinlane.fakes.fix.FakeFixMessage;
-import dev.twinlane.io.Environment;
-import org.agrona.DirectBuffer;
-import dev.twinlane.io.ByteStream;
-import java.util.ArrayList;
 import dev.twinlane.io.Agent;
+import dev.twinlane.io.ByteStream;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.NamedFeed;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
-import static dev.twinlane.fakes.World.MILLISECOND_NS;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
 /** Publishes a {@link TrueFeed} as a venue's FIX market data. A new Logon ends the last session. */
 final class FixDataVendor implements Agent, ByteStream.Handler {
   static final int PORT = 9001;
@@ -39,7 +41,8 @@ final class FixDataVendor implements Agent, ByteStream.Handler {
 
         @Override
         public void startSource(World world, TrueFeed feed, int number) {
-          world.start(Names.endpoint(FeedsCluster.SOURCES, number), env -> new FixDataVendor(env, feed));
+          world.start(
+              Names.endpoint(FeedsCluster.SOURCES, number), env -> new FixDataVendor(env, feed));
         }
 
         @Override
@@ -74,7 +77,9 @@ final class FixDataVendor implements Agent, ByteStream.Handler {
       TrueFeed.Event event = feed.busy ? feed.next() : null;
       if (event != null && isSubscribed() && event.kind() == TickKind.TRADE) {
         String ticker = TrueFeed.ticker(event.symbol());
-        write("X", "262=" + requests.get(ticker) + "|268=1|279=0|269=2|55=" + ticker + "|" + terms(event));
+        write(
+            "X",
+            "262=" + requests.get(ticker) + "|268=1|279=0|269=2|55=" + ticker + "|" + terms(event));
       } else if (event != null && isSubscribed()) {
         writeQuotes(event.symbol());
       }
@@ -99,7 +104,16 @@ final class FixDataVendor implements Agent, ByteStream.Handler {
       }
     }
     String ticker = TrueFeed.ticker(symbol);
-    write("W", "262=" + requests.get(ticker) + "|55=" + ticker + "|268=" + sides.size() + "|" + String.join("", sides));
+    write(
+        "W",
+        "262="
+            + requests.get(ticker)
+            + "|55="
+            + ticker
+            + "|268="
+            + sides.size()
+            + "|"
+            + String.join("", sides));
   }
 
   private static String terms(TrueFeed.Event event) {
@@ -117,7 +131,9 @@ final class FixDataVendor implements Agent, ByteStream.Handler {
 
   @Override
   public void onBytes(ByteStream stream, DirectBuffer buffer, int offset, int length) {
-    String text = unread.getOrDefault(stream, "") + buffer.getStringWithoutLengthAscii(offset, length).replace('\u0001', '|');
+    String text =
+        unread.getOrDefault(stream, "")
+            + buffer.getStringWithoutLengthAscii(offset, length).replace('\u0001', '|');
     int end = 0;
     for (Matcher message = MESSAGE.matcher(text); message.find(); end = message.end()) {
       take(stream, new FakeFixMessage(message.group()));

@@ -49,6 +49,21 @@ class SeveralFeedsTest {
     assertThat(cluster.ofAll().silences).isZero();
   }
 
+  /** A strategy may keep its own quotes through a gap, so a side that has emptied must be told. */
+  @Test
+  void aFeedThatComesBackRestatesItsEmptySidesToo() {
+    FeedsCluster cluster = new FeedsCluster(1, 1, THREE);
+    cluster.open();
+    TrueFeed empty = cluster.feeds.get(0);
+    empty.busy = false;
+    empty.heard = false;
+    cluster.runMs(2000);
+    empty.heard = true;
+    cluster.runMs(500);
+    assertThat(cluster.of(empty).gaps).isEqualTo(1);
+    assertThat(cluster.of(empty).emptySides()).isEqualTo(2L * empty.symbols.length);
+  }
+
   @Test
   void whenAllFeedsAreSilentSoIsTheLane() {
     FeedsCluster cluster = trading(1);
@@ -143,7 +158,9 @@ class SeveralFeedsTest {
     SplittableRandom random = new SplittableRandom(seed);
     List<FeedsCluster.Kind> all = new ArrayList<>(List.of(TextVendor.Way.values()));
     all.addAll(List.of(FeedsCluster.ITCH, FeedsCluster.ITCH));
-    List<FeedsCluster.Kind> kinds = new ArrayList<>(random.ints(1 + random.nextInt(4), 0, all.size()).mapToObj(all::get).toList());
+    List<FeedsCluster.Kind> kinds =
+        new ArrayList<>(
+            random.ints(1 + random.nextInt(4), 0, all.size()).mapToObj(all::get).toList());
     if (seed % 2 == 0) {
       kinds.set(0, FixDataVendor.KIND);
     }

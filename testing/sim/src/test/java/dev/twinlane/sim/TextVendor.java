@@ -17,7 +17,6 @@ import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.NamedFeed;
-import dev.twinlane.wire.Topology;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.LinkedHashMap;
@@ -53,7 +52,7 @@ final class TextVendor implements Agent, ByteStream.Handler {
 
     @Override
     public Agent handler(Environment env, FeedsCluster cluster, Site site, int number) {
-TrueFeed feed = cluster.feeds.get(number - 1);
+      TrueFeed feed = cluster.feeds.get(number - 1);
       var access =
           this == TWO_LINES
               ? new OwnFeedSettings.Access(List.of(), lines(number), "eth0")

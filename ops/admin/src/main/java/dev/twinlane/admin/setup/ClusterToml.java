@@ -92,9 +92,7 @@ public final class ClusterToml {
     Topology trading = venues.isEmpty() ? lanes : lanes.withGateway();
     Topology asNew = feeds.isEmpty() ? trading : trading.withFeed();
     Topology shape = before == null ? asNew : grown(before.topology(), asNew);
-    NamedFeedTables named =
-        new NamedFeedTables(
-            top, venues, shape, before);
+    NamedFeedTables named = new NamedFeedTables(top, venues, shape, before);
     topology = shape.withFeeds(named.feeds);
     ports = new Ports(topology, basePort, before == null ? Map.of() : before.endpoints());
     List<String> names = ClusterConfig.nodeNames(topology);

@@ -1,11 +1,9 @@
 package dev.twinlane.admin.setup;
 
-import dev.twinlane.server.ClusterConfig;
-import org.jspecify.annotations.Nullable;
-import dev.twinlane.gateway.session.FixDataHandler;
-import java.util.Collections;
 import dev.twinlane.admin.toml.Section;
 import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.gateway.session.FixDataHandler;
+import dev.twinlane.server.ClusterConfig;
 import dev.twinlane.server.FeedOrigin;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.NamedFeed;
@@ -13,6 +11,7 @@ import dev.twinlane.wire.SymbolRanges;
 import dev.twinlane.wire.Topology;
 import dev.twinlane.wire.VenueSymbols;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads {@code [feeds.NAME]}, which divide the symbols of the venues that have no data of their
@@ -41,16 +41,15 @@ final class NamedFeedTables {
   final List<NamedFeed> feeds = new ArrayList<>();
   final List<FeedOrigin> origins = new ArrayList<>();
 
-  NamedFeedTables(Section top, List<FixSettings> venues, Topology shape, @Nullable ClusterConfig before) {
+  NamedFeedTables(
+      Section top, List<FixSettings> venues, Topology shape, @Nullable ClusterConfig before) {
     this.top = top;
     this.venues = venues;
     // The former release could not read the settings of a cluster that has them.
-    boolean usual =
-        before == null
-            || top.has("feeds")
-            || !before.topology().feeds().isEmpty();
+    boolean usual = before == null || top.has("feeds") || !before.topology().feeds().isEmpty();
     boolean dataHandlers = top.flag(DATA_HANDLERS, usual);
-    top.require(dataHandlers || !top.has("feeds"), DATA_HANDLERS, "[feeds.NAME] need data_handlers = true");
+    top.require(
+        dataHandlers || !top.has("feeds"), DATA_HANDLERS, "[feeds.NAME] need data_handlers = true");
     if (dataHandlers) {
       feeds.addAll(FixDataHandler.feedsOf(shape, venues));
       origins.addAll(Collections.nCopies(feeds.size(), FeedOrigin.VENUE));

@@ -342,7 +342,8 @@ final class Entries {
     MalformedException.check(entries.size() < MAX_ENTRIES, "a book has over 10,000 entries a side");
     long position = entry.position();
     if (!inPlace) {
-      entries.add(position > 0 ? (int) Math.min(position - 1, entries.size()) : entries.size(), shown);
+      entries.add(
+          position > 0 ? (int) Math.min(position - 1, entries.size()) : entries.size(), shown);
     } else if (!shown.equals(former)) {
       entries.set(0, shown);
     }

@@ -1,12 +1,12 @@
 package dev.twinlane.gateway.serve;
 
-import dev.twinlane.wire.NamedFeed;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.log.GatewayReplica;
 import dev.twinlane.gateway.state.Feed;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.io.Link;
+import dev.twinlane.wire.NamedFeed;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.Ticks;

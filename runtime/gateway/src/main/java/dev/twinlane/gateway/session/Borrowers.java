@@ -1,17 +1,22 @@
 package dev.twinlane.gateway.session;
 
-import dev.twinlane.wire.SymbolTable;
-import java.util.function.Supplier;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.SymbolTable;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** The venues that only take orders, and whose symbols get the ticks of one venue's tickers. */
 record Borrowers(Tickers lender, List<Tickers> venues) {
   /** Finds those among all venues that take a lender's prices. */
-  static Borrowers of(Tickers tickers, FixSettings lender, List<FixSettings> all, Supplier<SymbolTable> logged) {
+  static Borrowers of(
+      Tickers tickers, FixSettings lender, List<FixSettings> all, Supplier<SymbolTable> logged) {
     return new Borrowers(
-        tickers, all.stream().filter(other -> other.borrowsPricesOf(lender)).map(other -> new Tickers(other, logged)).toList());
+        tickers,
+        all.stream()
+            .filter(other -> other.borrowsPricesOf(lender))
+            .map(other -> new Tickers(other, logged))
+            .toList());
   }
 
   /** Returns the symbol that stands for the lender's at one of the venues, or -1. */

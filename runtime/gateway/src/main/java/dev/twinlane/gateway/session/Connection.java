@@ -1,6 +1,5 @@
 package dev.twinlane.gateway.session;
 
-import java.util.function.BiFunction;
 import com.paritytrading.philadelphia.FIXMessage;
 import dev.twinlane.gateway.fix.Fields;
 import dev.twinlane.gateway.fix.FixReader;
@@ -12,6 +11,7 @@ import dev.twinlane.gateway.state.login.Outgoing;
 import dev.twinlane.io.ByteStream;
 import dev.twinlane.io.MalformedException;
 import java.util.Objects;
+import java.util.function.BiFunction;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +80,10 @@ abstract class Connection implements ByteStream.Handler {
     this(context, route, context.environment()::openStream);
   }
 
-  Connection(SiteContext context, Route route, BiFunction<ByteStream.Target, ByteStream.Handler, ByteStream> open) {
+  Connection(
+      SiteContext context,
+      Route route,
+      BiFunction<ByteStream.Target, ByteStream.Handler, ByteStream> open) {
     this.context = context;
     this.route = route;
     login = route.login;

@@ -1,23 +1,15 @@
 package dev.twinlane.gateway.session;
 
 import dev.twinlane.api.TickKind;
-import dev.twinlane.gateway.data.MarketData;
 import dev.twinlane.gateway.fix.Fields;
 import dev.twinlane.gateway.fix.FixReader;
-import dev.twinlane.gateway.fix.FixValues;
 import dev.twinlane.gateway.fix.FixWriter;
-import dev.twinlane.gateway.fix.MsgTypes;
-import dev.twinlane.gateway.fix.Tags;
 import dev.twinlane.gateway.state.Input;
 import dev.twinlane.gateway.state.login.Outgoing;
-import dev.twinlane.wire.SymbolTable;
 import dev.twinlane.wire.Ticks;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Iterator;
-import java.util.regex.Pattern;
-import org.agrona.ExpandableArrayBuffer;
 import java.util.function.BooleanSupplier;
+import org.agrona.ExpandableArrayBuffer;
 
 /**
  * A data login's connection that the gateway reads itself, and whose ticks go through its log. That
@@ -30,13 +22,18 @@ final class DataConnection extends Connection implements DataSession.Owner {
   private long runNs;
   private int ticks;
 
-  DataConnection(SiteContext context, Route route, Lateness lateness, BooleanSupplier handlerIsDue) {
+  DataConnection(
+      SiteContext context, Route route, Lateness lateness, BooleanSupplier handlerIsDue) {
     super(context, route);
     this.handlerIsDue = handlerIsDue;
     Transcript transcript = new Transcript(context.secrets());
     session =
         new DataSession(
-            this, context.venue(), context.borrowers(), lateness, text -> context.environment().alarm(transcript.text(text)));
+            this,
+            context.venue(),
+            context.borrowers(),
+            lateness,
+            text -> context.environment().alarm(transcript.text(text)));
   }
 
   @Override

@@ -1,24 +1,25 @@
 package dev.twinlane.gateway.session;
 
+import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.gateway.state.Feed;
+import dev.twinlane.gateway.state.GatewayState;
+import dev.twinlane.gateway.state.login.Outgoing;
+import dev.twinlane.io.Agent;
+import dev.twinlane.io.ByteStream;
+import dev.twinlane.io.Dialer;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Link;
+import dev.twinlane.io.LinkHandler;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.NamedFeed;
+import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.SymbolTable;
 import dev.twinlane.wire.Topology;
-import java.util.function.Supplier;
-import dev.twinlane.io.Site;
-import dev.twinlane.wire.Sequences;
-import dev.twinlane.gateway.state.login.Outgoing;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
-import dev.twinlane.wire.NamedFeed;
-import dev.twinlane.io.LinkHandler;
-import dev.twinlane.io.Link;
-import dev.twinlane.gateway.state.GatewayState;
-import dev.twinlane.gateway.FixSettings;
-import dev.twinlane.io.Environment;
+import java.util.function.Supplier;
 import org.agrona.DirectBuffer;
-import dev.twinlane.io.Dialer;
-import dev.twinlane.io.ByteStream;
-import dev.twinlane.io.Agent;
-import dev.twinlane.gateway.state.Feed;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The gateway's way to its site's {@link FixDataHandler} of one venue. The gateway's log still says
  * which site holds a data login, and when it may log on. The handler has the socket, so no tick
@@ -37,13 +38,20 @@ public final class DataLine implements Agent, LinkHandler {
   }
 
   public DataLine(
-      Environment environment, Topology topology, Site site, FixSettings venue, Supplier<GatewayState> state) {
+      Environment environment,
+      Topology topology,
+      Site site,
+      FixSettings venue,
+      Supplier<GatewayState> state) {
     this.state = state;
     dialer =
         topology
             .handledFeeds()
             .filter(feed -> feed > 0 && FixDataHandler.isFor(topology.feed(feed), venue))
-            .mapToObj(feed -> new Dialer(environment, topology.feedEndpoint(site, feed), DataTalk.SERVICE, this))
+            .mapToObj(
+                feed ->
+                    new Dialer(
+                        environment, topology.feedEndpoint(site, feed), DataTalk.SERVICE, this))
             .findAny()
             .orElse(null);
   }

@@ -1,9 +1,8 @@
 package dev.twinlane.gateway.session;
 
+import dev.twinlane.api.TickKind;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.data.FixMarketData;
-import java.util.function.Consumer;
-import dev.twinlane.api.TickKind;
 import dev.twinlane.gateway.data.MarketData;
 import dev.twinlane.gateway.fix.Fields;
 import dev.twinlane.gateway.fix.FixReader;
@@ -11,15 +10,12 @@ import dev.twinlane.gateway.fix.FixValues;
 import dev.twinlane.gateway.fix.FixWriter;
 import dev.twinlane.gateway.fix.MsgTypes;
 import dev.twinlane.gateway.fix.Tags;
-import dev.twinlane.gateway.state.Input;
 import dev.twinlane.gateway.state.login.Outgoing;
 import dev.twinlane.wire.SymbolTable;
-import dev.twinlane.wire.Ticks;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import org.agrona.ExpandableArrayBuffer;
 
 /**
  * A data login's session, from the venue's Logon on. It starts its numbers at 1 and takes a fresh
@@ -104,7 +100,12 @@ final class DataSession implements MarketData.TickSink {
   private long testAtNs = Long.MAX_VALUE;
 
   /** {@code lateness} outlives the session. */
-  DataSession(Owner owner, FixSettings venue, Borrowers borrowers, Lateness lateness, Consumer<String> alarms) {
+  DataSession(
+      Owner owner,
+      FixSettings venue,
+      Borrowers borrowers,
+      Lateness lateness,
+      Consumer<String> alarms) {
     this.owner = owner;
     this.venue = venue;
     this.borrowers = borrowers;
@@ -163,9 +164,7 @@ final class DataSession implements MarketData.TickSink {
 
   private void takeUpListings() {
     SymbolTable changes = borrowers.lender().changes().after(listedRevision);
-    changes
-        .instruments()
-        .forEach((symbol, one) -> mapping.list(symbol - venue.firstSymbol(), one));
+    changes.instruments().forEach((symbol, one) -> mapping.list(symbol - venue.firstSymbol(), one));
     listedRevision = changes.revision();
   }
 
@@ -274,8 +273,8 @@ final class DataSession implements MarketData.TickSink {
   /** Taken at their word, whole seconds would make half of all orders too old to send. */
   private long believe(long venueNs) {
     return owner.believe(
-            venueNs == sentSecondNs
-                ? FixValues.withinSecondNs(venueNs, Math.min(sentByNs, owner.timeNs()))
-                : venueNs);
+        venueNs == sentSecondNs
+            ? FixValues.withinSecondNs(venueNs, Math.min(sentByNs, owner.timeNs()))
+            : venueNs);
   }
 }

@@ -1,10 +1,11 @@
 package dev.twinlane.gateway.session;
 
-import dev.twinlane.wire.SymbolTable;
 import dev.twinlane.gateway.state.login.Outgoing;
-import dev.twinlane.io.Codec;
 import dev.twinlane.io.ByteStream;
+import dev.twinlane.io.Codec;
 import dev.twinlane.io.Tag;
+import dev.twinlane.wire.SymbolTable;
+
 /**
  * What a site's gateway and its handler of a venue's market data say to each other. They share a
  * process. Each message names the connection that it is about.

@@ -1,43 +1,45 @@
 package dev.twinlane.gateway.session;
 
-import dev.twinlane.wire.VenueSymbols;
-import org.agrona.concurrent.UnsafeBuffer;
-import dev.twinlane.wire.Topology;
-import dev.twinlane.feed.TickRecorder;
-import dev.twinlane.api.TickKind;
-import dev.twinlane.gateway.fix.Tags;
-import dev.twinlane.wire.SymbolTable;
-import dev.twinlane.wire.SymbolRanges;
-import dev.twinlane.wire.StreamMessage;
-import dev.twinlane.io.Site;
-import org.jspecify.annotations.Nullable;
-import dev.twinlane.io.Names;
-import dev.twinlane.wire.NamedFeed;
-import dev.twinlane.gateway.fix.MsgTypes;
-import dev.twinlane.io.MalformedException;
-import dev.twinlane.gateway.LoginSettings;
-import java.util.List;
-import dev.twinlane.io.LinkHandler;
-import dev.twinlane.io.Link;
-import java.util.stream.IntStream;
-import dev.twinlane.gateway.fix.FixWriter;
-import dev.twinlane.gateway.FixSettings;
-import dev.twinlane.gateway.fix.FixReader;
-import dev.twinlane.feed.FeedControl;
-import dev.twinlane.io.Environment;
-import org.agrona.DirectBuffer;
-import dev.twinlane.io.ByteStream;
-import dev.twinlane.io.Agent;
 import com.paritytrading.philadelphia.FIXMessage;
+import dev.twinlane.api.TickKind;
+import dev.twinlane.feed.FeedControl;
+import dev.twinlane.feed.TickRecorder;
+import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.gateway.LoginSettings;
 import dev.twinlane.gateway.fix.Fields;
+import dev.twinlane.gateway.fix.FixReader;
+import dev.twinlane.gateway.fix.FixWriter;
+import dev.twinlane.gateway.fix.MsgTypes;
+import dev.twinlane.gateway.fix.Tags;
 import dev.twinlane.gateway.state.Feed;
+import dev.twinlane.io.Agent;
+import dev.twinlane.io.ByteStream;
+import dev.twinlane.io.Environment;
+import dev.twinlane.io.Link;
+import dev.twinlane.io.LinkHandler;
+import dev.twinlane.io.MalformedException;
+import dev.twinlane.io.Names;
+import dev.twinlane.io.Site;
+import dev.twinlane.wire.NamedFeed;
+import dev.twinlane.wire.StreamMessage;
+import dev.twinlane.wire.SymbolRanges;
+import dev.twinlane.wire.SymbolTable;
+import dev.twinlane.wire.Topology;
+import dev.twinlane.wire.VenueSymbols;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One site's handler of a venue's FIX market data, on a thread of its own. It connects when the
  * gateway says so, by {@link DataLine}. While it is logged on, it numbers the ticks and serves the
  * lanes of both sites, as the handler of a firm's own feed does.
  */
 public final class FixDataHandler implements Agent, LinkHandler {
-  private static final TickRecorder.Pace PACE = new TickRecorder.Pace(Feed.TICK_LAG_NS, Feed.GRACE_NS, false);
+  private static final TickRecorder.Pace PACE =
+      new TickRecorder.Pace(Feed.TICK_LAG_NS, Feed.GRACE_NS, false);
 
   /** The gateway's clock follows the venue's for so far, so lateness is judged by such times. */
   private static final long MOST_AHEAD_NS = 1_000_000_000L;
@@ -103,8 +105,12 @@ public final class FixDataHandler implements Agent, LinkHandler {
                     topology.logNodes().number(topology.gatewayLog()),
                     SymbolRanges.of(
                         venues.stream()
-                            .filter(one -> one.number() == venue.number() || one.borrowsPricesOf(venue))
-                            .flatMapToInt(one -> IntStream.range(one.firstSymbol(), VenueSymbols.first(one.number() + 1))))))
+                            .filter(
+                                one -> one.number() == venue.number() || one.borrowsPricesOf(venue))
+                            .flatMapToInt(
+                                one ->
+                                    IntStream.range(
+                                        one.firstSymbol(), VenueSymbols.first(one.number() + 1))))))
         .toList();
   }
 
@@ -121,7 +127,10 @@ public final class FixDataHandler implements Agent, LinkHandler {
       present.work(nowNs);
     }
     StreamMessage.Hours today = recorder.today();
-    if (today != null && !recorder.isMarketOpen() && today.day() > closedDay && recorder.hasBegun()) {
+    if (today != null
+        && !recorder.isMarketOpen()
+        && today.day() > closedDay
+        && recorder.hasBegun()) {
       closedDay = today.day();
       endDay(today);
     }
@@ -214,7 +223,9 @@ public final class FixDataHandler implements Agent, LinkHandler {
       id = dial.connection();
       login = venue.settingsOf(dial.login());
       login.at(site).headerTags().forEach(field -> header.add(field.tag(), field.value()));
-      session = new DataSession(this, venue, borrowers, lateness, text -> tell(new DataTalk.Alarm(id, text)));
+      session =
+          new DataSession(
+              this, venue, borrowers, lateness, text -> tell(new DataTalk.Alarm(id, text)));
       stream = environment.openStream(dial.address(), this);
     }
 
@@ -259,7 +270,8 @@ public final class FixDataHandler implements Agent, LinkHandler {
     @Override
     public boolean onMessage(FIXMessage message) {
       Fields fields = new Fields(message);
-      if (!fields.is(Tags.SENDER_COMP_ID, login.target()) || !fields.is(Tags.TARGET_COMP_ID, login.sender())) {
+      if (!fields.is(Tags.SENDER_COMP_ID, login.target())
+          || !fields.is(Tags.TARGET_COMP_ID, login.sender())) {
         throw new MalformedException("it is not from " + login.target() + " to " + login.sender());
       }
       messages++;
@@ -306,7 +318,9 @@ public final class FixDataHandler implements Agent, LinkHandler {
     @Override
     public void send(FixWriter message, long number) {
       byte[] bytes =
-          message.behind(header).frame(venue.session().version(), login.sender(), login.target(), number, timeNs());
+          message
+              .behind(header)
+              .frame(venue.session().version(), login.sender(), login.target(), number, timeNs());
       stream.write(new UnsafeBuffer(bytes), 0, bytes.length);
     }
 

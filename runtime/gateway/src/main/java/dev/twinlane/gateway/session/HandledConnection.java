@@ -1,10 +1,11 @@
 package dev.twinlane.gateway.session;
 
-import org.agrona.concurrent.UnsafeBuffer;
-import dev.twinlane.gateway.state.login.Outgoing;
-import dev.twinlane.gateway.fix.FixReader;
 import dev.twinlane.gateway.fix.Fields;
+import dev.twinlane.gateway.fix.FixReader;
 import dev.twinlane.gateway.state.Input;
+import dev.twinlane.gateway.state.login.Outgoing;
+import org.agrona.concurrent.UnsafeBuffer;
+
 /** The gateway's side of a data login's connection whose socket a {@link FixDataHandler} has. */
 final class HandledConnection extends Connection {
   private final DataLine.Tunnel tunnel;

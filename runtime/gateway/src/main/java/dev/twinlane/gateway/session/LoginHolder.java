@@ -1,6 +1,5 @@
 package dev.twinlane.gateway.session;
 
-import dev.twinlane.gateway.data.FixMarketData;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.Input;
 import dev.twinlane.gateway.state.login.Holding;

@@ -1,6 +1,5 @@
 package dev.twinlane.gateway.warmup;
 
-import dev.twinlane.gateway.session.DataLine;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.GatewayClock;
 import dev.twinlane.gateway.Passwords;
@@ -8,6 +7,7 @@ import dev.twinlane.gateway.log.GatewayLog;
 import dev.twinlane.gateway.log.PaperLog;
 import dev.twinlane.gateway.serve.ReportServer;
 import dev.twinlane.gateway.serve.WorkerLinks;
+import dev.twinlane.gateway.session.DataLine;
 import dev.twinlane.gateway.session.LoginHolder;
 import dev.twinlane.gateway.session.Schedule;
 import dev.twinlane.gateway.session.SiteContext;

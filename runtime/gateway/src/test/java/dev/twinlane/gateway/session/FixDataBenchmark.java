@@ -1,20 +1,21 @@
 package dev.twinlane.gateway.session;
 
-import org.agrona.concurrent.UnsafeBuffer;
-import dev.twinlane.api.TickKind;
-import dev.twinlane.wire.SymbolTable;
-import java.util.SplittableRandom;
-import java.util.List;
-import java.util.stream.IntStream;
-import dev.twinlane.wire.Instrument;
-import dev.twinlane.gateway.fix.FixWriter;
-import dev.twinlane.gateway.fix.FixVersion;
-import dev.twinlane.gateway.FixSettings;
-import dev.twinlane.gateway.fix.FixReader;
-import dev.twinlane.gateway.fix.Fields;
-import java.lang.management.ManagementFactory;
 import com.sun.management.ThreadMXBean;
+import dev.twinlane.api.TickKind;
+import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.gateway.fix.Fields;
+import dev.twinlane.gateway.fix.FixReader;
+import dev.twinlane.gateway.fix.FixVersion;
+import dev.twinlane.gateway.fix.FixWriter;
+import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.SymbolTable;
 import java.io.ByteArrayOutputStream;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.agrona.concurrent.UnsafeBuffer;
+
 /** Times one thread from the bytes of FIX market data to ticks, without the socket. */
 public final class FixDataBenchmark implements DataSession.Owner {
   private static final int SYMBOLS = 8000;
@@ -28,9 +29,11 @@ public final class FixDataBenchmark implements DataSession.Owner {
 
   /** Takes the number of entries in a message. */
   public static void main(String[] args) {
-    List<Instrument> symbols = IntStream.range(0, SYMBOLS).mapToObj(i -> Instrument.named("S" + i)).toList();
+    List<Instrument> symbols =
+        IntStream.range(0, SYMBOLS).mapToObj(i -> Instrument.named("S" + i)).toList();
     FixSettings venue =
-        new FixSettings("venue", "venue", 1, false, "VENUE", List.of("A"), List.of("DATA"), 1, symbols);
+        new FixSettings(
+            "venue", "venue", 1, false, "VENUE", List.of("A"), List.of("DATA"), 1, symbols);
     UnsafeBuffer bytes = new UnsafeBuffer(messages(Integer.parseInt(args[0])));
     for (int round = 0; round < 5; round++) {
       new FixDataBenchmark().time(venue, bytes);
@@ -43,7 +46,10 @@ public final class FixDataBenchmark implements DataSession.Owner {
     long number = 1;
     all.writeBytes(frame(new FixWriter('A'), number++));
     for (int symbol = 0; symbol < SYMBOLS; symbol++) {
-      all.writeBytes(frame(new FixWriter('W').add(262, "MD" + symbol).add(55, "S" + symbol).add(268, 0), number++));
+      all.writeBytes(
+          frame(
+              new FixWriter('W').add(262, "MD" + symbol).add(55, "S" + symbol).add(268, 0),
+              number++));
     }
     for (int tick = 0; tick < TICKS; tick += entries) {
       FixWriter message = new FixWriter('X');
