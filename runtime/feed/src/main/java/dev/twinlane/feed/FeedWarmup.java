@@ -10,18 +10,20 @@ import java.time.Instant;
 import java.time.LocalTime;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** Has the way from packets to ticks compiled at a start: a feed may come at its full rate. */
 public final class FeedWarmup {
   private static final String SESSION = "WARM-UP   ";
-  private static final List<String> SYMBOLS = List.of("A", "B", "C");
-  private static final int PACKETS = 4_000;
+  private static final List<String> SYMBOLS = IntStream.range(0, 32).mapToObj(i -> "S" + i).toList();
+  private static final int PACKETS = 8_000;
   private static final int MESSAGES_A_PACKET = 20;
   private static final int PACKET_BYTES = 1400;
-  private static final long STEP_NS = 100_000;
+  private static final long STEP_NS = 50_000;
   private static final int KEPT = 1024;
-  private static final int LIVE_ORDERS = 16;
+  private static final int LIVE_ORDERS = 2048;
+  private static final int LEVELS = 24;
 
   private final ItchWriter writer = new ItchWriter();
   private final SplittableRandom random = new SplittableRandom(1);
@@ -70,14 +72,15 @@ public final class FeedWarmup {
   }
 
   private void write(long message) {
-    // IDs that lie far apart push each other into the table of old orders.
-    long newId = message << 13;
+    // The compiler favours what is common here, so most orders end before they reach a table.
+    long newId = message << 4;
     int slot = random.nextInt(LIVE_ORDERS);
-    int price = 1 + random.nextInt(LIVE_ORDERS);
-    String symbol = SYMBOLS.get(slot % SYMBOLS.size());
+    int price = 1 + random.nextInt(LEVELS);
+    writer.locate = slot / 2 % SYMBOLS.size();
+    String symbol = SYMBOLS.get(writer.locate);
     writer.timeNs += STEP_NS;
     if (live[slot] == 0) {
-      writer.add(newId, slot % 2 == 0 ? 'B' : 'S', Integer.MAX_VALUE, symbol, price);
+      writer.add(newId, slot % 2 == 0 ? 'B' : 'S', PACKETS * MESSAGES_A_PACKET, symbol, price);
       live[slot] = newId;
       return;
     }
@@ -85,7 +88,7 @@ public final class FeedWarmup {
       case 0 -> writer.execute(live[slot], 1);
       case 1 -> writer.hiddenTrade(1, symbol, price);
       case 2 -> {
-        writer.replace(live[slot], newId, Integer.MAX_VALUE, price);
+        writer.replace(live[slot], newId, PACKETS * MESSAGES_A_PACKET, price);
         live[slot] = newId;
       }
       default -> {

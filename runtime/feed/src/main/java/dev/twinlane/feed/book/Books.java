@@ -7,7 +7,6 @@ import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.BookNews;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +33,10 @@ public final class Books {
   private static final int RING_SLOTS_A_SYMBOL = 256;
   private static final int LEAST_RING_SLOTS = 1 << 16;
   private static final int MOST_RING_SLOTS = 1 << 21;
+
+  /** A ladder's tag, unless its book {@linkplain #bypassTop bypasses its top}: then its symbol. */
   private static final int THROUGH_TOP = Integer.MIN_VALUE;
+
   private static final long REPEAT_NS = 2_000_000_000;
 
   /** One symbol's two sides. */
@@ -62,9 +64,6 @@ public final class Books {
 
   private final List<TopOfBook> tops = new ArrayList<>();
   private final Ladders ladders = new Ladders();
-
-  /** For each book, its symbol while it {@linkplain #bypassTop bypasses its top}. */
-  private int[] bypassing = new int[1];
 
   /** Keeps the compiler from dropping the reads of {@link #fetch}. */
   long fetched;
@@ -187,10 +186,7 @@ public final class Books {
   private Book newBook(int symbol) {
     TopOfBook top = new TopOfBook(symbol, sink);
     Book book = new Book(top, newLadder(symbol), newLadder(symbol));
-    if (tops.size() == bypassing.length) {
-      bypassing = Arrays.copyOf(bypassing, 2 * tops.size());
-    }
-    bypassing[tops.size()] = THROUGH_TOP;
+    setTags(tops.size(), THROUGH_TOP);
     tops.add(top);
     if (symbol != TickSink.UNLISTED) {
       listed.add(book);
@@ -208,8 +204,8 @@ public final class Books {
   /** Returns a book's top, through which its ticks go from now on. */
   TopOfBook top(int book) {
     TopOfBook top = tops.get(book);
-    if (bypassing[book] != THROUGH_TOP) {
-      bypassing[book] = THROUGH_TOP;
+    if (ladders.tag(2 * book) != THROUGH_TOP) {
+      setTags(book, THROUGH_TOP);
       for (int ladder = 2 * book; ladder < 2 * book + 2; ladder++) {
         top.assume(
             Ladder.kind(ladder), ladders.bestPrice(ladder), (double) ladders.bestSize(ladder));
@@ -224,12 +220,18 @@ public final class Books {
    */
   void bypassTop(int book) {
     if (tops.get(book).halts == 0 && ladders.get(2 * book).shown == null && unseen == null) {
-      bypassing[book] = tops.get(book).symbol;
+      setTags(book, tops.get(book).symbol);
     }
   }
 
+  private void setTags(int book, int tag) {
+    ladders.setTag(2 * book, tag);
+    ladders.setTag(2 * book + 1, tag);
+  }
+
   int symbol(int book) {
-    return bypassing[book] != THROUGH_TOP ? bypassing[book] : tops.get(book).symbol;
+    int tag = ladders.tag(2 * book);
+    return tag != THROUGH_TOP ? tag : tops.get(book).symbol;
   }
 
   public void add(long id, Ladder ladder, long price, long size) {
@@ -512,7 +514,7 @@ public final class Books {
   }
 
   private void publish(int ladder, boolean bestMoved) {
-    int symbol = bypassing[ladder / 2];
+    int symbol = ladders.tag(ladder);
     if (symbol == THROUGH_TOP) {
       publishThroughTop(ladders.get(ladder));
     } else if (bestMoved) {

@@ -44,9 +44,7 @@ public final class ItchDecoder {
    * By locate code, the eight bytes of the symbol that last bore it, and that symbol's book. Every
    * message has a code, so its book can be fetched before its order is found.
    */
-  private final long[] symbolsByLocate = new long[LOCATES];
-
-  private final int[] booksByLocate = new int[LOCATES];
+  private final long[] byLocate = new long[2 * LOCATES];
 
   private final long[] expectedIds = new long[2 * Books.MOST_EXPECTED];
   private final int[] expectedBooks = new int[Books.MOST_EXPECTED];
@@ -72,13 +70,15 @@ public final class ItchDecoder {
       int event = expectedCount++;
       expectedIds[2 * event] = (long) LONGS.get(packet, offset + 11);
       expectedIds[2 * event + 1] = (long) LONGS.get(packet, offset + newIdAt);
-      expectedBooks[event] =
-          booksByLocate[((int) INTS.get(packet, offset + 1) >>> Short.SIZE) & (LOCATES - 1)];
+      expectedBooks[event] = placeOf((int) INTS.get(packet, offset + 1) >>> Short.SIZE);
     }
   }
 
   /** Brings what the expected messages need into the cache, all at once. */
   public void fetchExpected() {
+    for (int i = 0; i < expectedCount; i++) {
+      expectedBooks[i] = (int) byLocate[expectedBooks[i] + 1];
+    }
     books.fetch(expectedIds, expectedBooks, expectedCount);
     expectedCount = 0;
   }
@@ -144,14 +144,19 @@ public final class ItchDecoder {
   }
 
   private int locatedBook() {
-    int place = locate() & (LOCATES - 1);
+    int place = placeOf(locate());
     long symbol = longAt(24);
-    if (symbolsByLocate[place] != symbol || symbol == 0) {
-      booksByLocate[place] = book(24);
-      symbolsByLocate[place] = symbol;
+    if (byLocate[place] != symbol || symbol == 0) {
+      byLocate[place + 1] = book(24);
+      byLocate[place] = symbol;
     }
-    books.onLocate(locate(), booksByLocate[place]);
-    return booksByLocate[place];
+    int book = (int) byLocate[place + 1];
+    books.onLocate(locate(), book);
+    return book;
+  }
+
+  private static int placeOf(int locate) {
+    return 2 * (locate & (LOCATES - 1));
   }
 
   private void onExecutionAtPrice(long id) {

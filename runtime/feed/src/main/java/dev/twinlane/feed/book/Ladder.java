@@ -72,7 +72,10 @@ public final class Ladder {
   void apply(long[] notes, int from, int count) {
     // A search would wait for each of its cache lines in turn.
     long sum = 0;
-    int reach = 4 * count * WORDS_A_CACHE_LINE;
+    for (int at = from; at < from + count; at += WORDS_A_CACHE_LINE) {
+      sum += notes[at];
+    }
+    int reach = 2 * count * WORDS_A_CACHE_LINE;
     for (int at = Math.max(0, end - reach); at < end; at += WORDS_A_CACHE_LINE) {
       sum += levels[at];
     }

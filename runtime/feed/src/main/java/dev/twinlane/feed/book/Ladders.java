@@ -20,13 +20,15 @@ final class Ladders {
   /** Levels with a higher key than this are among the three, and all others are not. */
   private static final int BOUND = 6;
 
+  /** The ladder's {@linkplain #tag tag}, above the count of its noted changes. */
   private static final int NOTED = 7;
+
   private static final int WIDTH = 8;
 
   /** With an array's header, so many words make a cache line. */
   private static final int PADDING = 6;
 
-  private static final int MOST_NOTED = 32;
+  private static final int MOST_NOTED = 64;
 
   /** A noted change has its key above a signed size of so many bits. */
   static final int SIZE_BITS = 23;
@@ -51,6 +53,15 @@ final class Ladders {
     }
     all[count] = new Ladder(symbol, count);
     return all[count++];
+  }
+
+  /** Returns a number that the books keep in the ladder's cache line. */
+  int tag(int ladder) {
+    return (int) (words[at(ladder) + NOTED] >> Integer.SIZE);
+  }
+
+  void setTag(int ladder, int tag) {
+    words[at(ladder) + NOTED] = (long) tag << Integer.SIZE | (int) words[at(ladder) + NOTED];
   }
 
   /** Returns 0 for an empty ladder. */
@@ -160,8 +171,9 @@ final class Ladders {
   }
 
   private Ladder caughtUp(int ladder) {
-    all[ladder].apply(notes, MOST_NOTED * ladder, (int) words[at(ladder) + NOTED]);
-    words[at(ladder) + NOTED] = 0;
+    int noted = (int) words[at(ladder) + NOTED];
+    words[at(ladder) + NOTED] -= noted;
+    all[ladder].apply(notes, MOST_NOTED * ladder, noted);
     return all[ladder];
   }
 

@@ -67,7 +67,7 @@ final class LiveOrders {
   long fetch(long[] ids, int length) {
     long[] slots = ring;
     long sum = 0;
-    for (int i = 0; i < length; i += 2) {
+    for (int i = 0; i < length; i++) {
       int slot = ringSlot(ids[i]);
       sum += slots[slot] + slots[slot + SIZE];
     }
