@@ -27,6 +27,7 @@ import dev.twinlane.wire.StreamMessage;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -153,7 +154,8 @@ class NassauTest {
     MoldUDP64DefaultMessageStore store = new MoldUDP64DefaultMessageStore();
     MoldUDP64DownstreamPacket packet = new MoldUDP64DownstreamPacket();
     try (MoldUDP64Server a = line(access.lines().get(0));
-        MoldUDP64Server b = line(access.lines().get(1))) {
+        MoldUDP64Server b = line(access.lines().get(1));
+        DatagramSocket stranger = new DatagramSocket(0, LOOPBACK)) {
       int next = 1;
       for (int packets = 0; file.hasRemaining(); packets++) {
         packet.clear();
@@ -171,6 +173,7 @@ class NassauTest {
           line.send(packet);
         }
         next += packet.messageCount();
+        stranger.send(new DatagramPacket(new byte[0], 0, LOOPBACK, access.lines().get(0).port()));
       }
       a.setNextSequenceNumber(next);
       int end = next;

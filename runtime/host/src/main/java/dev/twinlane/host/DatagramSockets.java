@@ -8,18 +8,20 @@ import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.DatagramChannel;
 import io.netty.channel.socket.DatagramPacket;
+import io.netty.channel.unix.FileDescriptor;
+import io.netty.channel.unix.UnixChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** One host's UDP sockets. Only the host's thread touches it. */
 final class DatagramSockets {
-  /** A millisecond or two of reading. A datagram that stays in its socket may be lost. */
-  private static final int READS_PER_ROUND = 512;
+  /** A few milliseconds of reading. A datagram that stays in its socket may be lost. */
+  private static final int READS_PER_ROUND = 1024;
 
   private final Host host;
   private final EventLoop loop;
@@ -47,7 +49,7 @@ final class DatagramSockets {
         .setReuseAddress(group)
         .setReceiveBufferSize(Datagrams.RECEIVE_BYTES)
         .setRecvByteBufAllocator(
-            new FixedRecvByteBufAllocator(Datagrams.MAX_BYTES).maxMessagesPerRead(READS_PER_ROUND));
+            new FixedRecvByteBufAllocator(Datagrams.MAX_BYTES).maxMessagesPerRead(channel instanceof UnixChannel ? 1 : READS_PER_ROUND));
     channel.pipeline().addLast(new Reader(handler));
     loop.register(channel);
     // Bound to the wildcard, it would get every group on this port that any process has joined.
@@ -80,19 +82,35 @@ final class DatagramSockets {
 
   private final class Reader extends SimpleChannelInboundHandler<DatagramPacket> {
     private final Datagrams.Handler handler;
-    private final byte[] bytes = new byte[Datagrams.MAX_BYTES];
-    private final DirectBuffer view = new UnsafeBuffer(bytes);
+    private final ByteBuffer bytes = ByteBuffer.allocateDirect(Datagrams.MAX_BYTES);
+    private final UnsafeBuffer view = new UnsafeBuffer(bytes);
 
     Reader(Datagrams.Handler handler) {
       this.handler = handler;
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
+    protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet)
+        throws IOException {
       int length = packet.content().readableBytes();
-      packet.content().readBytes(bytes, 0, length);
+      packet.content().readBytes(bytes.clear().limit(length));
       if (host.isRunning()) {
         handler.onDatagram(view, 0, length);
+      }
+      if (context.channel() instanceof UnixChannel socket) {
+        readOn(socket.fd());
+      }
+    }
+
+    /** A plain read spares each further datagram a pooled buffer, and its sender's address. */
+    private void readOn(FileDescriptor socket) throws IOException {
+      for (int reads = 1; reads < READS_PER_ROUND && host.isRunning(); reads++) {
+        int length = socket.readAddress(view.addressOffset(), 0, view.capacity());
+        if (length == 0) {
+          return;
+        }
+        // Netty takes a datagram with no bytes for the end of a stream.
+        handler.onDatagram(view, 0, Math.max(0, length));
       }
     }
 

@@ -4,11 +4,7 @@ import dev.twinlane.io.Datagrams;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
 import org.agrona.DirectBuffer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Passes on each message of one session once and in order, from whichever packet brings it first.
@@ -31,19 +27,16 @@ public final class MoldReceiver {
   /** Past this, a packet is dropped, and asked for again in its turn. */
   private static final long MOST_WAITING_BYTES = 192 << 20;
 
-  /** The books take so many messages in about half a millisecond. */
-  public static final int MESSAGES_A_ROUND = 2048;
-
-  private static final int PACKET_OVERHEAD_BYTES = 96;
+  /** The books take so many messages in under a millisecond. */
+  public static final int MESSAGES_A_ROUND = 4096;
 
   private final Listener listener;
   private final RecentMessages recent;
   private final ByteBuffer packet = ByteBuffer.allocate(Datagrams.MAX_BYTES);
+  private final ByteBuffer drained = ByteBuffer.allocate(Datagrams.MAX_BYTES);
   private final Messages messages = new Messages();
-  private final TreeMap<Long, byte[]> waiting = new TreeMap<>();
+  private final WaitingPackets waiting = new WaitingPackets();
   private final byte[] offeredName = new byte[MoldPacket.SESSION_BYTES];
-  private long waitingBytes;
-  private long waitingMessages;
   private int allowance = MESSAGES_A_ROUND;
   private String session = "";
   private byte[] sessionBytes = new byte[0];
@@ -82,12 +75,12 @@ public final class MoldReceiver {
 
   /** Returns about how many of the missing messages are in no packet that waits. */
   public long lacking() {
-    return missing() - waitingMessages;
+    return missing() - waiting.messages();
   }
 
   /** Returns whether the next message is in a packet that waits only for its turn. */
   public boolean hasBacklog() {
-    return !waiting.isEmpty() && waiting.firstKey() <= next();
+    return waiting.size() > 0 && waiting.number(0) <= next();
   }
 
   /** Returns whether most of what it has yet to pass on is here, and waits. */
@@ -97,7 +90,7 @@ public final class MoldReceiver {
 
   /** Returns whether it has no room for another packet to wait. */
   public boolean isFull() {
-    return waitingBytes >= MOST_WAITING_BYTES;
+    return waiting.bytes() >= MOST_WAITING_BYTES;
   }
 
   public boolean isHeld() {
@@ -125,8 +118,6 @@ public final class MoldReceiver {
     session = newSession;
     sessionBytes = newSession.getBytes(StandardCharsets.ISO_8859_1);
     waiting.clear();
-    waitingBytes = 0;
-    waitingMessages = 0;
     published = 1;
     ended = false;
     recent.restartAt(1);
@@ -139,7 +130,9 @@ public final class MoldReceiver {
     }
     onPublished(number);
     recent.restartAt(number);
-    dropOutdated();
+    while (waiting.size() > 0 && waiting.end(0) <= number) {
+      waiting.removeFirst();
+    }
     drain();
   }
 
@@ -151,26 +144,22 @@ public final class MoldReceiver {
   /** Takes back a packet whose number has turned out to be false. */
   public void retract(long number) {
     ended = false;
-    count(waiting.remove(number), -1);
-    Map.Entry<Long, byte[]> last = waiting.lastEntry();
-    published =
-        last == null
-            ? next()
-            : last.getKey() + MoldPacket.messages(ByteBuffer.wrap(last.getValue()));
+    waiting.remove(number);
+    published = waiting.size() == 0 ? next() : waiting.end(waiting.size() - 1);
   }
 
   /** Returns the number at which the present gap ends. */
   public long gapEnd() {
-    return waiting.isEmpty() ? published : waiting.firstKey();
+    return waiting.size() == 0 ? published : waiting.number(0);
   }
 
   /** Returns the number from which no message is missing. */
   public long lastGapEnd() {
     long start = next();
     long end = next();
-    for (Map.Entry<Long, byte[]> one : waiting.entrySet()) {
-      start = one.getKey() > end ? one.getKey() : start;
-      end = Math.max(end, one.getKey() + MoldPacket.messages(ByteBuffer.wrap(one.getValue())));
+    for (int i = 0; i < waiting.size(); i++) {
+      start = waiting.number(i) > end ? waiting.number(i) : start;
+      end = Math.max(end, waiting.end(i));
     }
     return end < published ? published : start;
   }
@@ -190,7 +179,7 @@ public final class MoldReceiver {
     boolean ours = isOfThisSession(buffer, offset);
     long number = MoldPacket.number(packet);
     int count = MoldPacket.messages(packet);
-    if (ours && count > 0 && (number + count <= next() || isWaiting(number, length))) {
+    if (ours && count > 0 && (number + count <= next() || waiting.has(number, length))) {
       // Every other packet is the slower line's copy.
       return Verdict.OF_THIS_SESSION;
     }
@@ -211,11 +200,9 @@ public final class MoldReceiver {
       drain();
     } else if (count > 0 && (held || !isFull())) {
       if (isFull()) {
-        count(Objects.requireNonNull(waiting.pollFirstEntry()).getValue(), -1);
+        waiting.removeFirst();
       }
-      byte[] copy = Arrays.copyOf(bytes, length);
-      count(waiting.put(number, copy), -1);
-      count(copy, 1);
+      waiting.put(number, Arrays.copyOf(bytes, length));
     }
     return Verdict.OF_THIS_SESSION;
   }
@@ -249,30 +236,10 @@ public final class MoldReceiver {
     return Arrays.copyOf(packet.array(), packet.position());
   }
 
-  private void dropOutdated() {
-    Long straddling = waiting.floorKey(next());
-    while (straddling != null && waiting.firstKey() < straddling) {
-      count(Objects.requireNonNull(waiting.pollFirstEntry()).getValue(), -1);
-    }
-  }
-
-  private boolean isWaiting(long number, int length) {
-    byte[] known = waiting.get(number);
-    return known != null && known.length >= length;
-  }
-
-  private void count(byte @Nullable [] waitingPacket, int sign) {
-    if (waitingPacket != null) {
-      waitingBytes += (long) sign * (waitingPacket.length + PACKET_OVERHEAD_BYTES);
-      waitingMessages += (long) sign * MoldPacket.messages(ByteBuffer.wrap(waitingPacket));
-    }
-  }
-
   private void drain() {
     while (allowance > 0 && !held && hasBacklog()) {
-      byte[] bytes = Objects.requireNonNull(waiting.pollFirstEntry()).getValue();
-      count(bytes, -1);
-      messages.find(ByteBuffer.wrap(bytes));
+      // The copy fetches all its cache lines at once, which the walk over its messages would not.
+      messages.find(drained.clear().put(waiting.removeFirst()).flip());
       deliver();
     }
   }

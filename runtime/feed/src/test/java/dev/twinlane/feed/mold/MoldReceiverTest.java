@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.LongStream;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
@@ -55,6 +56,23 @@ class MoldReceiverTest {
     receiver.hold(false);
     receiver.endRound();
     assertThat(heard).isEqualTo(LongStream.rangeClosed(101, 320).boxed().toList());
+  }
+
+  @Test
+  void packetsThatOverlapAndComeInAnyOrderArePassedOnOnceAndInOrder() {
+    Random random = new Random(1);
+    for (int packets = 0; packets < 20_000; packets++) {
+      offer(2 + random.nextInt(10_000), A_PACKET);
+    }
+    assertThat(heard).isEmpty();
+    offer(1, A_PACKET);
+    while (receiver.hasBacklog()) {
+      receiver.endRound();
+    }
+
+    assertThat(receiver.missing()).isZero();
+    assertThat(receiver.lacking()).isZero();
+    assertThat(heard).isEqualTo(LongStream.range(1, receiver.next()).boxed().toList());
   }
 
   private void offer(long from, int count) {
