@@ -16,7 +16,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** Has the way from packets to ticks compiled at a start: a feed may come at its full rate. */
 public final class FeedWarmup {
   private static final String SESSION = "WARM-UP   ";
-  private static final List<String> SYMBOLS = IntStream.range(0, 32).mapToObj(i -> "S" + i).toList();
+  private static final List<String> SYMBOLS =
+      IntStream.range(0, 32).mapToObj(i -> "S" + i).toList();
   private static final int PACKETS = 8_000;
   private static final int MESSAGES_A_PACKET = 20;
   private static final int PACKET_BYTES = 1400;

@@ -49,7 +49,8 @@ final class DatagramSockets {
         .setReuseAddress(group)
         .setReceiveBufferSize(Datagrams.RECEIVE_BYTES)
         .setRecvByteBufAllocator(
-            new FixedRecvByteBufAllocator(Datagrams.MAX_BYTES).maxMessagesPerRead(channel instanceof UnixChannel ? 1 : READS_PER_ROUND));
+            new FixedRecvByteBufAllocator(Datagrams.MAX_BYTES)
+                .maxMessagesPerRead(channel instanceof UnixChannel ? 1 : READS_PER_ROUND));
     channel.pipeline().addLast(new Reader(handler));
     loop.register(channel);
     // Bound to the wildcard, it would get every group on this port that any process has joined.

@@ -231,6 +231,6 @@ final class LiveOrders {
   }
 
   private static int tableOf(long id) {
-    return (int) (id * 0xD6E8_FEB8_6659_FD93L >>> (Long.SIZE - TABLE_BITS));
+    return (int) ((id * 0xD6E8_FEB8_6659_FD93L) >>> (Long.SIZE - TABLE_BITS));
   }
 }

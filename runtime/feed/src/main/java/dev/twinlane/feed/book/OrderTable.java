@@ -30,7 +30,8 @@ final class OrderTable {
    */
   int home(long id) {
     long mixed = (id + bits) * (0x9E37_79B9_7F4A_7C15L + ((long) bits << 32));
-    return WIDTH * (int) ((mixed ^ mixed >>> 32) * 0xBF58_476D_1CE4_E5B9L >>> (Long.SIZE - bits));
+    return WIDTH
+        * (int) (((mixed ^ (mixed >>> 32)) * 0xBF58_476D_1CE4_E5B9L) >>> (Long.SIZE - bits));
   }
 
   /** Returns the slot of an ID, or else the free one that it would take. */

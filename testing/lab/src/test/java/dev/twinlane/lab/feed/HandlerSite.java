@@ -128,7 +128,7 @@ final class HandlerSite implements LinkHandler {
             });
     cluster.start(
         Names.endpoint(Names.nodeOf(endpoint), 0),
-        own -> new Dialer(own, endpoint, StreamMessage.FEED, this)::poll);
+        own -> new Dialer(own, endpoint, StreamMessage.FEED, this));
     while (!status().marketOpen()) {
       TimeUnit.MILLISECONDS.sleep(10);
     }
