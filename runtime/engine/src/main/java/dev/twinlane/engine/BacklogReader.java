@@ -52,7 +52,12 @@ public final class BacklogReader {
 
   /** Returns the time of the last clock entry applied, or 0. */
   public long timeNs() {
-    return replayer.timeNs();
+    return cursor.clockNs;
+  }
+
+  /** Returns the replica's position. */
+  public long position() {
+    return runner.position();
   }
 
   /** Returns how many ticks it has handed to the strategy. */

@@ -77,7 +77,9 @@ final class LaneEvents {
     if (runner.catchingUp) {
       return;
     }
-    runner.ration.onClock();
+    if (runner.rationed) {
+      runner.ration.onClock();
+    }
     Timers timers = ledger.timers;
     for (long due = timers.due(clockNs); due != 0; due &= timers.due(clockNs)) {
       int timer = timers.earliest(due);

@@ -28,6 +28,9 @@ public final class ReplayCursor implements Tick {
   /** The tick's symbol, as the strategy now being called numbers it. */
   int symbol;
 
+  /** The time of the last clock entry applied, or 0. */
+  long clockNs;
+
   /** See {@link BacklogReader#interrupt}. */
   boolean interrupted;
 

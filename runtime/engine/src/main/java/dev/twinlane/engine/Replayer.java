@@ -52,7 +52,6 @@ public final class Replayer {
   private @Nullable Subscribers subscribers;
   private @Nullable Prefetcher prefetcher;
 
-  private long timeNs;
   private long deliveries;
 
   /**
@@ -115,7 +114,7 @@ public final class Replayer {
 
   /** Returns the time of the last {@link Entry.Clock} applied, or 0. */
   public long timeNs() {
-    return timeNs;
+    return cursor.clockNs;
   }
 
   /** Returns how many ticks this replayer has handed to strategies. */
@@ -160,7 +159,7 @@ public final class Replayer {
   /** Applies a clock entry that is known to do nothing but move log time. */
   void passClock(long position, long clockNs) {
     cursor.position = position;
-    timeNs = clockNs;
+    cursor.clockNs = clockNs;
     for (Runner runner : runners) {
       runner.advanceToClock(clockNs);
     }
@@ -210,7 +209,7 @@ public final class Replayer {
   }
 
   private void applyClock(long clockNs) {
-    timeNs = clockNs;
+    cursor.clockNs = clockNs;
     cursor.causedBy(Order.Cause.TIMER, clockNs);
     for (Runner runner : runners) {
       if (runner.isNew()) {

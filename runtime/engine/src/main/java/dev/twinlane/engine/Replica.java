@@ -1,5 +1,6 @@
 package dev.twinlane.engine;
 
+import java.util.stream.Collectors;
 import dev.twinlane.api.DataSet;
 import dev.twinlane.api.Strategy;
 import dev.twinlane.engine.artifact.Artifacts;
@@ -206,7 +207,7 @@ public final class Replica implements Stateful {
         data.values().stream()
             .filter(LoadedData.class::isInstance)
             .map(LoadedData.class::cast)
-            .toList();
+            .collect(Collectors.toUnmodifiableList());
     StateAllocator allocator = new StateAllocator(deployment, ledger, data, gauges);
     Optional<Throwable> bug = runner.declare(allocator);
     state = allocator.seal();
@@ -487,7 +488,7 @@ public final class Replica implements Stateful {
         ledger.memory.distrust("a data set that it reads is damaged in memory");
       }
     }
-    return ledger.memory.damage();
+    return runner.memory.damage();
   }
 
   /**

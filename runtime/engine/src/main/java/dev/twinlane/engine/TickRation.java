@@ -69,6 +69,11 @@ public final class TickRation {
     held = ledger.heldTicks;
   }
 
+  /** Returns whether its code has asked that ticks be skipped, whether or not they can be yet. */
+  public boolean isDeclared() {
+    return declared;
+  }
+
   void setDeclared(boolean declared) {
     this.declared = declared;
   }
@@ -161,7 +166,7 @@ public final class TickRation {
   }
 
   void onClock() {
-    if (runner.rationed && !endIfUnwanted()) {
+    if (!endIfUnwanted()) {
       release(runner.timeNs());
     }
   }

@@ -19,6 +19,9 @@ public final class ReplayTask {
    */
   private static final long RARE_TICKS_NS = 15_000_000;
 
+  /** One entry, such as a close, may release them all, which the agent must not wait for. */
+  private static final long MANY_HELD_TICKS = 1000;
+
   /** The replica's keeper, which is called on the agent's thread. */
   public interface Owner {
     /** A turn has ended, and the replica has not moved since. */
@@ -65,6 +68,8 @@ public final class ReplayTask {
   private long deliveries;
   private double entryNs;
   private boolean overloaded;
+  private boolean needsOwnThread;
+  private boolean mayAcceptRation;
   private final TickCounts ticks = new TickCounts();
 
   /** When it last had nothing to apply and its stream nothing to deal. */
@@ -84,7 +89,8 @@ public final class ReplayTask {
     reader = new BacklogReader(replica, backlog, events);
     position = replica.position();
     entryNs = cost.entryNs();
-    queueUp();
+    needsOwnThread = cost.hasLongCallbacks();
+    takeUp();
   }
 
   /**
@@ -107,7 +113,7 @@ public final class ReplayTask {
     replica = next;
     reader.follow(next);
     position = next.position();
-    queueUp();
+    takeUp();
     return true;
   }
 
@@ -179,6 +185,9 @@ public final class ReplayTask {
 
   /** Says whether orders wait for it. */
   public void setEmits(boolean emits) {
+    if (emits && !this.emits) {
+      replay.scheduler.endGathering();
+    }
     this.emits = emits;
   }
 
@@ -219,6 +228,11 @@ public final class ReplayTask {
 
   boolean overloaded() {
     return overloaded;
+  }
+
+  /** Returns whether a turn may take too long for the agent's thread, however few its entries. */
+  boolean needsOwnThread() {
+    return needsOwnThread;
   }
 
   boolean isIdle() {
@@ -265,7 +279,7 @@ public final class ReplayTask {
       free = false;
       owner.onStirred();
       state = State.WAITING;
-      replay.scheduler.add(this);
+      replay.scheduler.addWoken(this);
     }
   }
 
@@ -288,15 +302,19 @@ public final class ReplayTask {
     boolean gotTicks = reader.deliveries() != deliveries;
     replay.deliveries += reader.deliveries() - deliveries;
     deliveries = reader.deliveries();
-    ticks.read(replica.ration(), deliveries);
-    position = replica.position();
+    if (mayAcceptRation) {
+      ticks.read(replica.ration(), deliveries);
+    }
+    position = reader.position();
     reachedNs = reader.timeNs() == timeNs ? reachedNs : nowNs;
     timeNs = reader.timeNs();
     cost.reached(timeNs, nowNs);
     entryNs = cost.entryNs();
     overloaded = cost.overloaded();
+    needsOwnThread =
+        overloaded || cost.hasLongCallbacks() || (mayAcceptRation && ticks.waiting() > MANY_HELD_TICKS);
     level |= overloaded;
-    queueUp();
+    queueUp(events.conditionChanged());
     free = isIdle() && isDealt();
     boolean ticksAreRare = nowNs - tickedNs > RARE_TICKS_NS && !events.outboxChanged();
     tickedNs = gotTicks ? nowNs : tickedNs;
@@ -307,9 +325,15 @@ public final class ReplayTask {
     events.clear();
   }
 
+  /** Begins with a replica that is new to it. */
+  private void takeUp() {
+    mayAcceptRation |= replica.ration().isDeclared();
+    queueUp(true);
+  }
+
   /** A replica that has stopped at a change would ignore the entries that it is to see later. */
-  private void queueUp() {
-    if (replica.stoppedBy().isPresent()) {
+  private void queueUp(boolean mayHaveStopped) {
+    if (mayHaveStopped && replica.stoppedBy().isPresent()) {
       state = State.HELD;
     } else if (queued() == 0) {
       state = State.IDLE;

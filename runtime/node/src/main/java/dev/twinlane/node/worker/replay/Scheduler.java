@@ -38,10 +38,12 @@ final class Scheduler {
   /** A stall of another thread counts for half as much after this long. */
   private static final long STALL_HALF_LIFE_NS = 250_000_000;
 
-  /** One entry, such as a close, may release them all, which the agent must not wait for. */
-  private static final long MANY_HELD_TICKS = 1000;
-
   private static final long LONGEST_POOL_TURN_NS = 50_000_000;
+
+  /** The standbys gather entries for this many times as long as their last round took. */
+  private static final int GATHERING_PER_WORK = 20;
+
+  private static final long LONGEST_GATHERING_NS = 5_000_000;
 
   private static final Priority[] PRIORITIES = Priority.values();
 
@@ -49,6 +51,11 @@ final class Scheduler {
   private final JobPool pool;
   private final List<ArrayDeque<ReplayTask>> waiting =
       Stream.of(PRIORITIES).map(any -> new ArrayDeque<ReplayTask>()).toList();
+
+  /** Standbys that had nothing to do, and now let entries gather for their next turn. */
+  private final ArrayDeque<ReplayTask> gathering = new ArrayDeque<>();
+
+  private long gatherUntilNs;
   private final ArrayDeque<TurnBatch> spare = new ArrayDeque<>();
 
   /** About how long the pool's threads have lately been off their cores in mid-turn, at worst. */
@@ -81,6 +88,37 @@ final class Scheduler {
   }
 
   /**
+   * Takes a task that was idle until its first entry. Most of a short turn's cost is in fetching the
+   * replica, and no order waits for a standby. So busy standbys take fewer and longer turns.
+   */
+  void addWoken(ReplayTask task) {
+    if (task.priority() == Priority.NORMAL) {
+      gathering.add(task);
+    } else {
+      add(task);
+    }
+  }
+
+  /** Has the standbys take their turns at the next poll. */
+  void endGathering() {
+    gatherUntilNs = Long.MIN_VALUE;
+  }
+
+  /** Returns when the standbys are due. */
+  long deadlineNs() {
+    return gathering.isEmpty() ? Long.MAX_VALUE : Math.max(replay.nowNs, gatherUntilNs);
+  }
+
+  private void releaseGathered() {
+    long workNs = 0;
+    for (ReplayTask task = gathering.poll(); task != null; task = gathering.poll()) {
+      workNs += task.predictedNs();
+      add(task);
+    }
+    gatherUntilNs = replay.nowNs + Math.min(LONGEST_GATHERING_NS, GATHERING_PER_WORK * workNs);
+  }
+
+  /**
    * Starts turns, and runs some on the agent's thread. Returns whether to call again at once.
    *
    * @param streamsWait whether the agent has records to deal, which other threads may be waiting
@@ -90,6 +128,9 @@ final class Scheduler {
     if (replay.nowNs - stallHalvedNs > STALL_HALF_LIFE_NS) {
       stallHalvedNs = replay.nowNs;
       stallNs /= 2;
+    }
+    if (deadlineNs() <= replay.nowNs) {
+      releaseGathered();
     }
     for (Priority priority : PRIORITIES) {
       start(waiting.get(priority.ordinal()), priority);
@@ -127,10 +168,7 @@ final class Scheduler {
       if (!task.isWaiting()) {
         continue;
       }
-      if (task.cost.hasLongCallbacks()
-          || task.predictedNs() > longTurnNs
-          || task.overloaded()
-          || task.ticks().waiting() > MANY_HELD_TICKS) {
+      if (task.needsOwnThread() || task.predictedNs() > longTurnNs) {
         TurnBatch alone = batch();
         alone.add(task, poolTurnNs);
         pool.submit(alone.lasting(poolTurnNs), priority);

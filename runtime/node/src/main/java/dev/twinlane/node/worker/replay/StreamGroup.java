@@ -130,6 +130,10 @@ final class StreamGroup implements StreamInbox.Reader {
       inbox.skip();
     }
     queued += router.dealt() - before;
+    // A standby's delay is measured at clock entries, so those do not wait.
+    if (router.clockPosition() != clockPosition || !inbox.isEmpty()) {
+      replay.scheduler.endGathering();
+    }
     return canDeal();
   }
 

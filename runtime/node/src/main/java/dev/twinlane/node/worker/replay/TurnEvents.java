@@ -12,7 +12,7 @@ import java.util.List;
 public final class TurnEvents implements Replayer.Listener {
   private final WorkerHooks hooks;
   private final ReplayTask task;
-  private final List<Order> cancelledUnsent = new ArrayList<>(0);
+  private List<Order> cancelledUnsent = List.of();
   private boolean outboxChanged;
   private boolean conditionChanged;
   private boolean atCheckpoint;
@@ -48,7 +48,7 @@ public final class TurnEvents implements Replayer.Listener {
     conditionChanged = false;
     atCheckpoint = false;
     if (!cancelledUnsent.isEmpty()) {
-      cancelledUnsent.clear();
+      cancelledUnsent = List.of();
     }
   }
 
@@ -67,6 +67,7 @@ public final class TurnEvents implements Replayer.Listener {
     if (outcome == Report.Type.CANCELLED_UNSENT) {
       Order copy = new Order();
       copy.copyFrom(order);
+      cancelledUnsent = cancelledUnsent.isEmpty() ? new ArrayList<>() : cancelledUnsent;
       cancelledUnsent.add(copy);
     }
   }
