@@ -1,7 +1,7 @@
 package dev.twinlane.engine;
 
+import java.util.ArrayList;
 import dev.twinlane.engine.Backlog.Block;
-import dev.twinlane.engine.sandbox.Meter;
 import dev.twinlane.wire.Order;
 import java.util.List;
 import java.util.Objects;
@@ -43,6 +43,13 @@ public final class BacklogReader {
     cursor = replayer.cursor();
     cursor.cause = Order.Cause.TICK;
     runner = replica.runner();
+  }
+
+  /** Returns the objects that the delivery of a tick reads. */
+  public List<Object> usedByTicks() {
+    List<Object> used = new ArrayList<>(List.of(this, cursor));
+    runner.addUsedByTicks(used);
+    return used;
   }
 
   /** Returns how many entries it has taken and not yet applied. */
@@ -125,7 +132,7 @@ public final class BacklogReader {
     if (hinted > 0 || entries == 0) {
       return;
     }
-    cursor.meter = Meter.current();
+    cursor.takeThreadsMeter();
     Block current = advance();
     int at = current.length;
     if (runner.beginHints((at - readAt) / Backlog.ENTRY_WORDS)) {
@@ -140,7 +147,7 @@ public final class BacklogReader {
 
   /** Applies up to so many entries, and returns how many. */
   public int replay(int most, Prefetcher prefetcher) {
-    cursor.meter = Meter.current();
+    cursor.takeThreadsMeter();
     cursor.interrupted = false;
     int count = 0;
     while (count < most && entries > 0 && !cursor.interrupted) {

@@ -39,6 +39,13 @@ public final class ReplayCursor implements Tick {
     this.listener = listener;
   }
 
+  /** Storing a reference reads the collector's card table, which is seldom in the cache. */
+  void takeThreadsMeter() {
+    if (!meter.isOfThisThread()) {
+      meter = Meter.current();
+    }
+  }
+
   /** Shows the {@code i}th tick of a run, without moving the position. */
   void readTick(DirectBuffer buffer, int run, int i) {
     firstTickWord = buffer.getLong(Ticks.at(run, i));

@@ -1,6 +1,5 @@
 package dev.twinlane.engine;
 
-import dev.twinlane.engine.sandbox.Meter;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Records;
@@ -74,7 +73,7 @@ public final class Replayer {
 
   /** Applies the record that starts at {@code record}, and ignores kinds that do not concern it. */
   public void apply(DirectBuffer buffer, int record) {
-    cursor.meter = Meter.current();
+    cursor.takeThreadsMeter();
     int tag = Records.tag(buffer, record);
     if (tag == Ticks.TAG) {
       applyTicks(buffer, record);
@@ -99,7 +98,7 @@ public final class Replayer {
 
   /** Applies a report that no log holds. What it causes counts to the present position. */
   public void applyBetweenRecords(Report unlogged) {
-    cursor.meter = Meter.current();
+    cursor.takeThreadsMeter();
     Objects.requireNonNull(byStrategy.get(unlogged.order.strategy)).bookkeeper().report(unlogged);
   }
 
@@ -148,7 +147,7 @@ public final class Replayer {
 
   /** Applies a tick at the next position. With no others to overlap with, it asks for no hints. */
   void applyTick(long tickNs, long firstWord, long size) {
-    cursor.meter = Meter.current();
+    cursor.takeThreadsMeter();
     cursor.position++;
     cursor.causedBy(Order.Cause.TICK, tickNs);
     cursor.firstTickWord = firstWord;

@@ -120,6 +120,7 @@ public final class ReplicaFields {
 
   private final Region words;
   private final Region tail;
+  private long knownRules = -1;
   private String fault;
   private String contradiction;
 
@@ -146,7 +147,8 @@ public final class ReplicaFields {
 
   /** Returns whether a rule is in force. */
   public boolean follows(Rule rule) {
-    return get(Field.RULES) >= rule.since();
+    knownRules = tail.getKnown(Field.RULES.slot - HEAD_FIELDS, knownRules);
+    return knownRules >= rule.since();
   }
 
   /** Raises a field to {@code value}, and returns whether it was lower. */

@@ -1,5 +1,6 @@
 package dev.twinlane.engine;
 
+import java.util.List;
 import dev.twinlane.engine.orders.MarketPrices;
 import java.util.Arrays;
 
@@ -36,6 +37,10 @@ final class SymbolRows {
       arrays[count] = array;
       rowWords[count] = (int) width;
     }
+  }
+
+  void addUsedByTicks(List<Object> used) {
+    used.addAll(List.of(this, arrays, rowWords));
   }
 
   /** Fetches the rows for some entries of a block. */

@@ -21,7 +21,7 @@ public abstract class Window {
   private final long origin;
   private final long @Nullable [] array;
   private final Memory memory;
-  private final UndoLog undo;
+  private final long[] firstUndo;
   private final long length;
   private long checksLeft;
 
@@ -38,7 +38,7 @@ public abstract class Window {
     firstWord = offset / Long.BYTES;
     origin = memory.block.origin();
     array = memory.block.array();
-    undo = memory.undo;
+    firstUndo = memory.firstUndo;
     checksLeft = checksWorthOneOfAll();
   }
 
@@ -73,7 +73,7 @@ public abstract class Window {
   }
 
   public final void set(long index, long value) {
-    if (!undo.staysShort() || !(isUnchecked(index) || isReady(index))) {
+    if (!UndoLog.staysShort(firstUndo) || !(isUnchecked(index) || isReady(index))) {
       setSlowly(index, value);
       return;
     }
@@ -83,7 +83,7 @@ public abstract class Window {
       long unused = getChecked(index);
     }
     long offset = (firstWord + index) * Long.BYTES;
-    undo.addToShort(offset, former);
+    UndoLog.addToShort(firstUndo, offset, former);
     memory.replace(offset, array, address, former, value);
   }
 

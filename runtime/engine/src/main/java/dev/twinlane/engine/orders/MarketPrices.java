@@ -1,5 +1,6 @@
 package dev.twinlane.engine.orders;
 
+import java.util.List;
 import dev.twinlane.api.Side;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.engine.Region;
@@ -21,7 +22,14 @@ public final class MarketPrices {
   private static final int LAST = KINDS;
   private static final int MARK = KINDS + 1;
   private static final int PRICED_NS = KINDS + 2;
-  private static final int WIDTH = KINDS + 3;
+
+  /** 1 while the symbol is changed, and its row has a last price and no price of an earlier day. */
+  private static final int TICKING = KINDS + 3;
+
+  // A worker's arrays start on a cache line, after a header of two words. So each row is one line.
+  private static final int WIDTH = 8;
+  private static final int FIRST_ROW = WIDTH - 2;
+
   private static final int BID = TickKind.BID.ordinal();
   private static final int ASK = TickKind.ASK.ordinal();
   private static final int TRADE = TickKind.TRADE.ordinal();
@@ -40,12 +48,6 @@ public final class MarketPrices {
   /** A bit for each symbol whose prices in the memory may be out of date. */
   private final long[] changed;
 
-  /**
-   * A bit for each changed symbol whose row has a last price, and no price of an earlier day. A
-   * tick then only writes the row, and so does not wait for it to reach the cache.
-   */
-  private final long[] ticking;
-
   public MarketPrices(
       Region savedLast,
       Region savedQuotes,
@@ -60,16 +62,19 @@ public final class MarketPrices {
     this.savedMarks = savedMarks;
     this.fields = fields;
     changed = new long[(int) savedLast.length() / Long.SIZE + 1];
-    ticking = new long[changed.length];
-    rows = new long[WIDTH * (int) savedLast.length()];
+    rows = new long[row((int) savedLast.length())];
     for (int symbol = 0; symbol < savedLast.length(); symbol++) {
-      rows[symbol * WIDTH + LAST] = savedLast.get(symbol);
-      rows[symbol * WIDTH + MARK] = lastTick(symbol) + savedMarks.get(symbol);
-      rows[symbol * WIDTH + PRICED_NS] = savedTimes.get(symbol);
+      rows[row(symbol) + LAST] = savedLast.get(symbol);
+      rows[row(symbol) + MARK] = lastTick(symbol) + savedMarks.get(symbol);
+      rows[row(symbol) + PRICED_NS] = savedTimes.get(symbol);
       for (int kind = 0; kind < KINDS; kind++) {
-        rows[symbol * WIDTH + kind] = savedQuotes.get((long) symbol * KINDS + kind);
+        rows[row(symbol) + kind] = savedQuotes.get((long) symbol * KINDS + kind);
       }
     }
+  }
+
+  private static int row(int symbol) {
+    return FIRST_ROW + symbol * WIDTH;
   }
 
   public static long tailWords(int symbols) {
@@ -90,7 +95,7 @@ public final class MarketPrices {
       return false;
     }
     long price = Ticks.price(firstWord);
-    int row = symbol * WIDTH;
+    int row = row(symbol);
     long[] all = rows;
     all[row + Ticks.kindOrdinal(firstWord)] = price;
     // The kinds come in no order, so one test of signs stands for all that makes a tick unusual.
@@ -104,17 +109,23 @@ public final class MarketPrices {
     return true;
   }
 
+  /** Adds the objects that {@link #notePlain} reads. */
+  public void addUsedByTicks(List<Object> used) {
+    used.add(this);
+    used.add(rows);
+  }
+
   /** Reads a symbol's row, to bring it into the cache. The result means nothing. */
   public long touch(int symbol) {
-    return rows[symbol * WIDTH] + rows[symbol * WIDTH + PRICED_NS];
+    return rows[row(symbol)];
   }
 
   private boolean isTicking(int symbol) {
-    return (ticking[symbol >>> 6] & (1L << symbol)) != 0;
+    return rows[row(symbol) + TICKING] != 0;
   }
 
   private void noteSlowly(int symbol, int kind, long price, long timeNs) {
-    int row = symbol * WIDTH;
+    int row = row(symbol);
     if (!isTicking(symbol)) {
       noteFirst(symbol, price);
     }
@@ -153,78 +164,78 @@ public final class MarketPrices {
 
   /** A strategy's own fill can show that the only quote which it has marked at is a stub. */
   void onFill(int symbol, long price) {
-    long doubted = -rows[symbol * WIDTH + MARK];
+    long doubted = -rows[row(symbol) + MARK];
     if (doubted > 0 && price > 0 && refutes(doubted, price)) {
       positions.markOpenAgain(symbol, price);
-      rows[symbol * WIDTH + MARK] = -price;
+      rows[row(symbol) + MARK] = -price;
       markChanged(symbol);
     }
   }
 
   /** Prepares for what may be a symbol's first tick of a day, or its first price of all. */
   private void noteFirst(int symbol, long price) {
-    for (int at = symbol * WIDTH; at < symbol * WIDTH + KINDS; at++) {
+    for (int at = row(symbol); at < row(symbol) + KINDS; at++) {
       rows[at] = Math.max(0, rows[at]);
     }
     if (price != 0 && last(symbol) == 0) {
       positions.onFirstPrice(symbol, price);
     } else if (price != 0 && wasLeftBehind(symbol)) {
       positions.markOpenAgain(symbol, price);
-      rows[symbol * WIDTH + MARK] = 0;
+      rows[row(symbol) + MARK] = 0;
     }
     markChanged(symbol);
-    ticking[symbol >>> 6] |= price == 0 ? 0 : 1L << symbol;
+    rows[row(symbol) + TICKING] = price == 0 ? 0 : 1;
   }
 
   /** Notes that a symbol's price is not followed, so that no later day may count from it. */
   public void leaveBehind(int symbol) {
     noteMissedTicks(symbol);
-    rows[symbol * WIDTH + MARK] = -last(symbol);
+    rows[row(symbol) + MARK] = -last(symbol);
   }
 
   private boolean wasLeftBehind(int symbol) {
     return isOld(symbol)
-        && rows[symbol * WIDTH + MARK] < 0
+        && rows[row(symbol) + MARK] < 0
         && fields.follows(Rule.STUBS_MARK_NOTHING)
         && pricedNs(symbol) < fields.get(ReplicaFields.Field.OPENED_NS);
   }
 
   private void markChanged(int symbol) {
     changed[symbol >>> 6] |= 1L << symbol;
-    ticking[symbol >>> 6] &= ~(1L << symbol);
+    rows[row(symbol) + TICKING] = 0;
   }
 
   /** Returns the price of the last tick of any kind that had one, or 0. */
   public long lastTick(int symbol) {
-    return Math.abs(rows[symbol * WIDTH + LAST]);
+    return Math.abs(rows[row(symbol) + LAST]);
   }
 
   /** Returns the last price that was no stub quote, or 0. See {@link Mark}. */
   public long last(int symbol) {
     return fields.follows(Rule.STUBS_MARK_NOTHING)
-        ? Math.abs(rows[symbol * WIDTH + MARK])
+        ? Math.abs(rows[row(symbol) + MARK])
         : lastTick(symbol);
   }
 
   /** Likewise, but 0 while that is in doubt. */
   long soundLast(int symbol) {
-    return Math.max(0, rows[symbol * WIDTH + MARK]);
+    return Math.max(0, rows[row(symbol) + MARK]);
   }
 
   /** Returns the time of the last price, or 0 if that is unknown. */
   public long pricedNs(int symbol) {
-    return rows[symbol * WIDTH + PRICED_NS];
+    return rows[row(symbol) + PRICED_NS];
   }
 
   /** Returns whether it has missed ticks of a symbol since the last price. */
   boolean isOld(int symbol) {
-    return rows[symbol * WIDTH + LAST] < 0;
+    return rows[row(symbol) + LAST] < 0;
   }
 
   /** Returns the quote that an order on this side would meet, or else the last trade, or else 0. */
   long facing(int symbol, Side side) {
-    long quote = rows[symbol * WIDTH + (side == Side.BUY ? ASK : BID)];
-    return Math.abs(quote != 0 ? quote : rows[symbol * WIDTH + TRADE]);
+    long quote = rows[row(symbol) + (side == Side.BUY ? ASK : BID)];
+    return Math.abs(quote != 0 ? quote : rows[row(symbol) + TRADE]);
   }
 
   /**
@@ -232,8 +243,8 @@ public final class MarketPrices {
    * the mark, or if nothing has borne that out, what the quotes leave of the position's cost price.
    */
   long soundFacing(int symbol, Side side) {
-    long bid = Math.abs(rows[symbol * WIDTH + BID]);
-    long ask = Math.abs(rows[symbol * WIDTH + ASK]);
+    long bid = Math.abs(rows[row(symbol) + BID]);
+    long ask = Math.abs(rows[row(symbol) + ASK]);
     if (Mark.isSound(bid, ask)) {
       return side == Side.BUY ? ask : bid;
     }
@@ -260,9 +271,9 @@ public final class MarketPrices {
 
   /** Takes a last price that was noted in another lane. */
   public void takeOver(int symbol, long lastPrice, long pricedNs) {
-    rows[symbol * WIDTH + LAST] = lastPrice;
-    rows[symbol * WIDTH + MARK] = Math.abs(lastPrice);
-    rows[symbol * WIDTH + PRICED_NS] = pricedNs;
+    rows[row(symbol) + LAST] = lastPrice;
+    rows[row(symbol) + MARK] = Math.abs(lastPrice);
+    rows[row(symbol) + PRICED_NS] = pricedNs;
     markChanged(symbol);
   }
 
@@ -279,36 +290,38 @@ public final class MarketPrices {
 
   /** Forgets all but the last prices. */
   public void forgetQuotes() {
-    for (int row = 0; row < rows.length; row += WIDTH) {
+    for (int row = FIRST_ROW; row < rows.length; row += WIDTH) {
       Arrays.fill(rows, row, row + KINDS, 0);
     }
   }
 
   /** Marks each symbol at its last tick. */
   public void forgetMarks() {
-    for (int row = 0; row < rows.length; row += WIDTH) {
+    for (int row = FIRST_ROW; row < rows.length; row += WIDTH) {
       rows[row + MARK] = Math.abs(rows[row + LAST]);
     }
   }
 
   /** Forgets when the last prices came. */
   public void forgetTimes() {
-    for (int row = 0; row < rows.length; row += WIDTH) {
+    for (int row = FIRST_ROW; row < rows.length; row += WIDTH) {
       rows[row + PRICED_NS] = 0;
     }
   }
 
   /** Begins a day. Each symbol keeps its quotes and its last trade only until its next tick. */
   public void ageQuotes() {
-    for (int at = 0; at < rows.length; at++) {
-      rows[at] = at % WIDTH >= LAST ? rows[at] : -Math.abs(rows[at]);
-      markChanged(at / WIDTH);
+    for (int symbol = 0; symbol < savedLast.length(); symbol++) {
+      for (int at = row(symbol); at < row(symbol) + KINDS; at++) {
+        rows[at] = -Math.abs(rows[at]);
+      }
+      markChanged(symbol);
     }
   }
 
   /** Multiplies all prices of one symbol. */
   public void split(int symbol, LongToDoubleFunction scale) {
-    for (int at = symbol * WIDTH; at <= symbol * WIDTH + MARK; at++) {
+    for (int at = row(symbol); at <= row(symbol) + MARK; at++) {
       long price = Math.round(scale.applyAsDouble(Math.abs(rows[at])));
       rows[at] = Long.signum(rows[at]) * Math.max(1, Math.min(price, Ticks.MAX_PRICE));
     }
@@ -317,14 +330,14 @@ public final class MarketPrices {
 
   /** Forgets all prices of one symbol. */
   public void forget(int symbol) {
-    Arrays.fill(rows, symbol * WIDTH, (symbol + 1) * WIDTH, 0);
+    Arrays.fill(rows, row(symbol), row(symbol + 1), 0);
     markChanged(symbol);
   }
 
   /** Forgets all but the last price of one symbol, and takes that for old. */
   public void noteMissedTicks(int symbol) {
-    rows[symbol * WIDTH + LAST] = -lastTick(symbol);
-    Arrays.fill(rows, symbol * WIDTH, symbol * WIDTH + KINDS, 0);
+    rows[row(symbol) + LAST] = -lastTick(symbol);
+    Arrays.fill(rows, row(symbol), row(symbol) + KINDS, 0);
     markChanged(symbol);
   }
 
@@ -334,7 +347,6 @@ public final class MarketPrices {
       if (changed[word] != 0) {
         flush(word * Long.SIZE, changed[word]);
         changed[word] = 0;
-        ticking[word] = 0;
       }
     }
   }
@@ -345,15 +357,16 @@ public final class MarketPrices {
     boolean timed = fields.follows(Rule.PRICE_TIMES);
     for (long rest = symbols; rest != 0; rest &= rest - 1) {
       int symbol = first + Long.numberOfTrailingZeros(rest);
-      savedLast.update(symbol, rows[symbol * WIDTH + LAST]);
+      rows[row(symbol) + TICKING] = 0;
+      savedLast.update(symbol, rows[row(symbol) + LAST]);
       if (marked) {
-        savedMarks.update(symbol, rows[symbol * WIDTH + MARK] - lastTick(symbol));
+        savedMarks.update(symbol, rows[row(symbol) + MARK] - lastTick(symbol));
       }
       if (timed) {
         savedTimes.update(symbol, pricedNs(symbol));
       }
       for (int kind = 0; kind < kinds; kind++) {
-        savedQuotes.update((long) symbol * KINDS + kind, rows[symbol * WIDTH + kind]);
+        savedQuotes.update((long) symbol * KINDS + kind, rows[row(symbol) + kind]);
       }
     }
   }

@@ -46,6 +46,11 @@ public final class Meter {
     return meter;
   }
 
+  /** Returns whether the calling thread made this meter, and so has it as its {@link #current}. */
+  public boolean isOfThisThread() {
+    return Thread.currentThread().equals(owner);
+  }
+
   /** Charges one turn of a loop. */
   public void step() {
     stepsLeft--;

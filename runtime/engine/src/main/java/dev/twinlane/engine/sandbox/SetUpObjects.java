@@ -1,5 +1,6 @@
 package dev.twinlane.engine.sandbox;
 
+import dev.twinlane.api.LongArray;
 import dev.twinlane.api.Strategy;
 import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Array;
@@ -102,6 +103,40 @@ public final class SetUpObjects {
   /** Estimates the heap that they take. */
   public static long bytes(Strategy strategy) {
     return new SetUpObjects(strategy).bytes;
+  }
+
+  /** Returns a strategy and some of the objects that it leads to, nearest first, but no arrays. */
+  public static List<Object> nearest(Strategy strategy, int most) {
+    List<Object> found = new ArrayList<>(List.of(strategy));
+    for (int i = 0; i < found.size(); i++) {
+      Object holder = found.get(i);
+      if (isStrategysOrApis(holder)) {
+        for (Field field : fieldsOf(holder)) {
+          Object value = field.getType().isPrimitive() ? null : read(field, holder);
+          if (value != null
+              && found.size() < most
+              && (value instanceof LongArray || isStrategysOrApis(value))
+              && found.stream().noneMatch(known -> known == value)) {
+            found.add(value);
+          }
+        }
+      }
+    }
+    return found;
+  }
+
+  private static List<Field> fieldsOf(Object holder) {
+    Class<?> type = holder.getClass();
+    return type.getClassLoader() instanceof JarLoader
+        ? List.of(OF_OBJECTS.get(type))
+        : FIELDS.get(type).stream().filter(one -> !Modifier.isStatic(one.getModifiers())).toList();
+  }
+
+  private static boolean isStrategysOrApis(Object object) {
+    Class<?> type = object.getClass();
+    return (type.getClassLoader() instanceof JarLoader || JarLoader.isApi(type.getName()))
+        && !type.isArray()
+        && !(object instanceof Enum);
   }
 
   /** Returns, for each field, a digest of what it leads to. It is good only within this process. */

@@ -1,5 +1,7 @@
 package dev.twinlane.node.worker.replay;
 
+import java.util.List;
+import dev.twinlane.engine.Footprint;
 import dev.twinlane.engine.Backlog;
 import dev.twinlane.engine.BacklogReader;
 import dev.twinlane.engine.Replica;
@@ -42,6 +44,10 @@ public final class ReplayTask {
   }
 
   Replica replica;
+
+  /** See {@link Footprint}. */
+  @Nullable Object[] footprint = {};
+
   final Backlog backlog;
   final BacklogReader reader;
   final CostMeter cost;
@@ -327,6 +333,9 @@ public final class ReplayTask {
 
   /** Begins with a replica that is new to it. */
   private void takeUp() {
+    List<Object> used = reader.usedByTicks();
+    used.addAll(List.of(this, cost, events, backlog, owner));
+    footprint = Footprint.of(used);
     mayAcceptRation |= replica.ration().isDeclared();
     queueUp(true);
   }

@@ -1,5 +1,6 @@
 package dev.twinlane.node.worker.replay;
 
+import dev.twinlane.engine.Footprint;
 import dev.twinlane.engine.BacklogReader;
 import dev.twinlane.engine.Prefetcher;
 import dev.twinlane.io.Job;
@@ -24,6 +25,10 @@ final class TurnBatch implements Job {
   private static final long DOUBTFUL_STEP_NS = 100_000;
 
   private static final int MOST_STEP_ENTRIES = 64;
+
+  /** The objects of so many tasks mostly stay in the cache, and fetching them ahead only costs. */
+  private static final int MOST_CACHED_TASKS = 100;
+
   private static final ThreadLocal<Prefetcher> PREFETCHER =
       ThreadLocal.withInitial(Prefetcher::new);
 
@@ -35,6 +40,7 @@ final class TurnBatch implements Job {
   private long clockNs;
   private long longestStepNs;
   private long stalledNs;
+  private boolean fetchesFootprints;
 
   /** The thread's processor time less the clock's, when both were last read. */
   private long cpuOffsetNs;
@@ -60,6 +66,7 @@ final class TurnBatch implements Job {
 
   TurnBatch lasting(long mostNs) {
     leftNs = mostNs;
+    fetchesFootprints = replay.mainTaskCount() > MOST_CACHED_TASKS;
     return this;
   }
 
@@ -73,6 +80,9 @@ final class TurnBatch implements Job {
     Prefetcher prefetcher = PREFETCHER.get();
     cpuOffsetNs =
         previous == null ? replay.hooks.cpuNs() - replay.environment.nowNs() : previous.cpuOffsetNs;
+    if (fetchesFootprints) {
+      fetchFootprints(prefetcher);
+    }
     int hinted = 0;
     for (int i = 0; i < tasks.size() && leftNs > 0; i++) {
       if (i == hinted) {
@@ -84,6 +94,18 @@ final class TurnBatch implements Job {
       }
       takeTurn(tasks.get(i), prefetcher);
     }
+  }
+
+  /** Each loop's reads do not depend on one another, so their waits overlap. */
+  private void fetchFootprints(Prefetcher prefetcher) {
+    int read = 0;
+    for (int i = 0; i < tasks.size(); i++) {
+      read += Footprint.touchList(tasks.get(i).footprint);
+    }
+    for (int i = 0; i < tasks.size(); i++) {
+      read += Footprint.touchObjects(tasks.get(i).footprint);
+    }
+    prefetcher.keep(read);
   }
 
   private void takeTurn(ReplayTask task, Prefetcher prefetcher) {
