@@ -1,5 +1,6 @@
 package dev.twinlane.node.worker;
 
+import java.util.function.IntToLongFunction;
 import dev.twinlane.api.Context;
 import dev.twinlane.api.Setup;
 import dev.twinlane.api.Side;
@@ -93,6 +94,9 @@ final class WorkerRig {
 
   /** The quantity of each order, which is asked for whenever the strategy's code runs. */
   LongSupplier quantity = () -> 1;
+
+  /** How long so many entries are said to have taken. */
+  IntToLongFunction replayNs = entries -> 0;
 
   /** The position of the last order to rebuild, or 0. */
   long rebuild;
@@ -207,6 +211,11 @@ final class WorkerRig {
   void confirmCancellation(long ofEpoch, long id) {
     logNode.call(agent -> Control.CODEC.send(control, new Control.Cancelled(0, ofEpoch, id)));
     runMs(5);
+  }
+
+  /** Streams the log, and lets no time pass. */
+  void sendLog() {
+    logNode.call(agent -> subscriptions.forEach(log::send));
   }
 
   void publish() {
@@ -387,6 +396,11 @@ final class WorkerRig {
   private final class Hooks implements WorkerHooks {
     @Override
     public void warm(Deployment deployment, Artifacts materials) {}
+
+    @Override
+    public long replayNs(Replica replica, int entries, long measuredNs) {
+      return measuredNs + replayNs.applyAsLong(entries);
+    }
 
     @Override
     public void requireHeapBelow(int percent, boolean retried) {

@@ -262,6 +262,10 @@ public final class ReplayTask {
     return taken + backlog.size();
   }
 
+  double entryNs() {
+    return entryNs;
+  }
+
   long predictedNs() {
     return (long) (queued() * entryNs);
   }

@@ -45,6 +45,9 @@ final class Scheduler {
 
   private static final long LONGEST_GATHERING_NS = 5_000_000;
 
+  /** An entry that costs more than this outweighs its turn, so gathering would only delay it. */
+  private static final long CHEAP_ENTRY_NS = 5000;
+
   private static final Priority[] PRIORITIES = Priority.values();
 
   private final Replay replay;
@@ -92,7 +95,7 @@ final class Scheduler {
    * replica, and no order waits for a standby. So busy standbys take fewer and longer turns.
    */
   void addWoken(ReplayTask task) {
-    if (task.priority() == Priority.NORMAL) {
+    if (task.priority() == Priority.NORMAL && task.entryNs() < CHEAP_ENTRY_NS) {
       gathering.add(task);
     } else {
       add(task);
