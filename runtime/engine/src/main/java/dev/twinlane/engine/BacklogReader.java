@@ -1,8 +1,8 @@
 package dev.twinlane.engine;
 
-import java.util.ArrayList;
 import dev.twinlane.engine.Backlog.Block;
 import dev.twinlane.wire.Order;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package dev.twinlane.engine;
 
-import java.util.List;
 import dev.twinlane.engine.orders.MarketPrices;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The rows that a replica keeps for each symbol: its prices, and those of each array that has a few

@@ -76,6 +76,7 @@ public final class Lines {
   }
 
   /** Returns whether the line of a place matches its sum. */
+  @SuppressWarnings("ReachabilityFenceUsage") // no access can throw once it has begun
   static boolean isSound(Block block, long place) {
     boolean sound = isSound(block.array(), block.origin() + place);
     Reference.reachabilityFence(block);

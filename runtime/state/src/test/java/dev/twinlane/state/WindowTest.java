@@ -27,7 +27,7 @@ class WindowTest {
   }
 
   private static long anyLength(SplittableRandom random) {
-    return 1 + random.nextInt(random.nextBoolean() ? 30 : Window.MOST_SMALL_WORDS * 5 / 4);
+    return 1L + random.nextInt(random.nextBoolean() ? 30 : Window.MOST_SMALL_WORDS * 5 / 4);
   }
 
   @Property(seed = "1", tries = 40)

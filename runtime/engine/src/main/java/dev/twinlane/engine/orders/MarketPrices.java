@@ -1,6 +1,5 @@
 package dev.twinlane.engine.orders;
 
-import java.util.List;
 import dev.twinlane.api.Side;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.engine.Region;
@@ -8,6 +7,7 @@ import dev.twinlane.engine.ReplicaFields;
 import dev.twinlane.engine.Rule;
 import dev.twinlane.wire.Ticks;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.LongToDoubleFunction;
 
 /**

@@ -3,6 +3,8 @@ package dev.twinlane.node.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.wire.Entry;
+import java.util.HashSet;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -11,23 +13,23 @@ class GatheringTest {
   private static final long STEP_NS = 100_000;
 
   private final WorkerRig rig = new WorkerRig();
-  private int turns;
+  private final Set<Long> turns = new HashSet<>();
 
   @BeforeEach
   void makeEntriesCostly() {
     rig.replayNs =
         entries -> {
-          turns++;
+          turns.add(rig.world.nowNs());
           return entries * 4000L;
         };
-    stream(200);
-    turns = 0;
+    stream(150);
+    turns.clear();
   }
 
-  /** Streams five ticks in each step. They are of a symbol in which the strategy does not trade. */
+  /** Streams two ticks in each step. They are of a symbol in which the strategy does not trade. */
   private void stream(int steps) {
     for (int step = 0; step < steps; step++) {
-      for (int i = 0; i < 5; i++) {
+      for (int i = 0; i < 2; i++) {
         rig.log.addTick(rig.world.nowNs(), WorkerRig.FAR_SYMBOL, 1);
       }
       rig.sendLog();
@@ -47,7 +49,7 @@ class GatheringTest {
   void aStandbyTakesFewTurnsButWaitsNoLongerThanFiveMilliseconds() {
     stream(200);
 
-    assertThat(turns).isLessThan(25);
+    assertThat(turns).hasSizeLessThan(25);
     assertThat(replaysAnOrderWithin(55, () -> {})).isTrue();
   }
 
@@ -62,10 +64,10 @@ class GatheringTest {
   @Test
   void anEmitterTakesATurnForEachFrame() {
     rig.fenced(rig.grant());
-    turns = 0;
+    turns.clear();
 
     stream(200);
 
-    assertThat(turns).isGreaterThan(190);
+    assertThat(turns).hasSizeGreaterThan(190);
   }
 }

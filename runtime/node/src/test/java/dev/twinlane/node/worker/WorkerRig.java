@@ -1,6 +1,5 @@
 package dev.twinlane.node.worker;
 
-import java.util.function.IntToLongFunction;
 import dev.twinlane.api.Context;
 import dev.twinlane.api.Setup;
 import dev.twinlane.api.Side;
@@ -48,6 +47,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;

@@ -1,13 +1,13 @@
 package dev.twinlane.node.worker.replay;
 
-import java.util.List;
-import dev.twinlane.engine.Footprint;
 import dev.twinlane.engine.Backlog;
 import dev.twinlane.engine.BacklogReader;
+import dev.twinlane.engine.Footprint;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.io.JobPool.Priority;
 import dev.twinlane.wire.Deployment;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -322,7 +322,9 @@ public final class ReplayTask {
     entryNs = cost.entryNs();
     overloaded = cost.overloaded();
     needsOwnThread =
-        overloaded || cost.hasLongCallbacks() || (mayAcceptRation && ticks.waiting() > MANY_HELD_TICKS);
+        overloaded
+            || cost.hasLongCallbacks()
+            || (mayAcceptRation && ticks.waiting() > MANY_HELD_TICKS);
     level |= overloaded;
     queueUp(events.conditionChanged());
     free = isIdle() && isDealt();

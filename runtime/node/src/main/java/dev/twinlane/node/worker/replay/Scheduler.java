@@ -91,8 +91,8 @@ final class Scheduler {
   }
 
   /**
-   * Takes a task that was idle until its first entry. Most of a short turn's cost is in fetching the
-   * replica, and no order waits for a standby. So busy standbys take fewer and longer turns.
+   * Takes a task that was idle until its first entry. Most of a short turn's cost is in fetching
+   * the replica, and no order waits for a standby. So busy standbys take fewer and longer turns.
    */
   void addWoken(ReplayTask task) {
     if (task.priority() == Priority.NORMAL && task.entryNs() < CHEAP_ENTRY_NS) {

@@ -1,7 +1,7 @@
 package dev.twinlane.node.worker.replay;
 
-import dev.twinlane.engine.Footprint;
 import dev.twinlane.engine.BacklogReader;
+import dev.twinlane.engine.Footprint;
 import dev.twinlane.engine.Prefetcher;
 import dev.twinlane.io.Job;
 import dev.twinlane.io.JobPool.Priority;
