@@ -27,16 +27,10 @@ import org.jspecify.annotations.Nullable;
  * nothing.
  */
 final class Intake {
-  /** So many of a site's intents may be on their way through the log. */
-  static final int WINDOW = 512;
 
-  /**
-   * A site that is alone has the log to itself, and commits by way of a witness that may be far.
-   */
-  private static final int WINDOW_ALONE = 4 * WINDOW;
 
   /** So many may follow a pulse of the other site, which thus cannot fall far behind. */
-  private static final int BETWEEN_PULSES = 2 * WINDOW;
+  private static final int BETWEEN_PULSES = 2 * Window.MOST;
 
   /** With so many waiting, the workers get no echo, and keep their intents. */
   private static final int MOST_WAITING = 1_000_000;
@@ -59,10 +53,7 @@ final class Intake {
   private long lookAgainAtNs;
   private int waiting;
 
-  /** The venues of what is on its way through the log, oldest first, and how often each occurs. */
-  private final IntArrayQueue proposed = new IntArrayQueue();
-
-  private final int[] proposedAt = new int[VenueSymbols.MAX_VENUES + 1];
+  private final Window window = new Window();
   private int endedThisRound;
   private long otherPulses;
   private int sinceOthersPulse;
@@ -132,13 +123,14 @@ final class Intake {
 
     @Override
     public void onApplied(String refusal) {
-      onLost();
+      underWay--;
+      window.onApplied(clock.timeNs());
     }
 
     @Override
     public void onLost() {
       underWay--;
-      proposedAt[proposed.pollInt()]--;
+      window.onLost();
     }
   }
 
@@ -208,8 +200,10 @@ final class Intake {
 
   private void admit(long timeNs) {
     while (!ready.isEmpty() && hasRoom()) {
-      Line line = ready.take();
-      if (!takeTurn(line, timeNs)) {
+      Line line = ready.take(window.hasRoomForABurst(replica.hasCompany()));
+      if (line == null) {
+        return;
+      } else if (!takeTurn(line, timeNs)) {
         held.add(line);
       } else if (!line.intents.isEmpty()) {
         awaitTurn(line);
@@ -227,7 +221,7 @@ final class Intake {
   private boolean takeTurn(Line line, long timeNs) {
     if (!(line.intents.element() instanceof Intent first)) {
       Halt halt = (Halt) line.take();
-      propose(halt.halt, line, halt.venue);
+      propose(halt.halt, line, halt.venue, timeNs);
       return true;
     }
     Order order = first.order;
@@ -245,11 +239,11 @@ final class Intake {
             first.link, new VenueMessage.TooLate(order.strategy, first.epoch, order.id));
       }
     } else if (line.changesOfVenue == 0
-        && admission.addsToABacklog(order, line.underWay, proposedAt[first.venue()])) {
+        && admission.addsToABacklog(order, line.underWay, window.countAt(first.venue()))) {
       return false; // Unless that would hold up an intent for another venue.
     } else {
       line.take();
-      propose(new Input.Submit(first.epoch, OrderBytes.of(order)), line, first.venue());
+      propose(new Input.Submit(first.epoch, OrderBytes.of(order)), line, first.venue(), timeNs);
     }
     return true;
   }
@@ -268,10 +262,9 @@ final class Intake {
     return Order.tooOldToSend(timeNs - order.causeTimeNs + marginNs, order.maxAgeNs);
   }
 
-  private void propose(Input input, Line line, int venue) {
+  private void propose(Input input, Line line, int venue, long timeNs) {
     line.underWay++;
-    proposed.addInt(venue);
-    proposedAt[venue]++;
+    window.onProposed(venue, line.quiet, timeNs);
     sinceOthersPulse++;
     replica.proposer().propose(input, line);
   }
@@ -281,7 +274,7 @@ final class Intake {
       otherPulses = replica.otherPulses();
       sinceOthersPulse = 0;
     }
-    return proposed.size() < (replica.hasCompany() ? WINDOW : WINDOW_ALONE)
+    return window.hasRoom(replica.hasCompany())
         && sinceOthersPulse < BETWEEN_PULSES;
   }
 }

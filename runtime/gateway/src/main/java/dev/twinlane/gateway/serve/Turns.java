@@ -1,5 +1,6 @@
 package dev.twinlane.gateway.serve;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Predicate;
@@ -37,14 +38,14 @@ final class Turns<T> {
     size++;
   }
 
-  /** Returns whose turn it is. It may not be empty. */
-  T take() {
-    T next = null;
-    while (next == null) {
+  /** Returns whose turn it is, if anyone's. Unless {@code anyRank}, that is one of the quiet. */
+  @Nullable T take(boolean anyRank) {
+    T next = anyRank ? null : ranks.get(Rank.QUIET.ordinal()).poll();
+    while (anyRank && next == null && size > 0) {
       next = ranks.get(ROUND[turn].ordinal()).poll();
       turn = (turn + 1) % ROUND.length;
     }
-    size--;
+    size -= next == null ? 0 : 1;
     return next;
   }
 

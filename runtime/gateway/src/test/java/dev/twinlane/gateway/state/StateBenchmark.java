@@ -13,6 +13,7 @@ import java.util.function.Supplier;
 public final class StateBenchmark {
   private static final int INTENTS_A_STEP = 50;
   private static final int STEPS = 6_000;
+  private static final int SUMMARIES = 20;
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
   private final BusyDay day;
@@ -33,7 +34,6 @@ public final class StateBenchmark {
       benchmark.trade();
     }
     System.out.printf("%d MB live%n", (liveBytes() - emptyBytes) >> 20);
-    benchmark.summarize();
     benchmark.summarize();
     benchmark.halt();
   }
@@ -68,17 +68,28 @@ public final class StateBenchmark {
   }
 
   private void summarize() {
-    while (!day.state.saveOrders(512, true)) {}
-    long startNs = System.nanoTime();
     Supplier<byte[]> summary = day.state.summary();
+    long leastNs = Long.MAX_VALUE;
+    long mostNs = 0;
+    for (int i = 0; i < SUMMARIES; i++) {
+      for (int j = 0; j < 100; j++) {
+        step(INTENTS_A_STEP);
+      }
+      while (!day.state.saveOrders(512, true)) {}
+      long startNs = System.nanoTime();
+      summary = day.state.summary();
+      long tookNs = System.nanoTime() - startNs;
+      leastNs = Math.min(leastNs, tookNs);
+      mostNs = Math.max(mostNs, tookNs);
+    }
     long takenNs = System.nanoTime();
     byte[] bytes = summary.get();
     long encodedNs = System.nanoTime();
     day.state = new GatewayState(bytes, day);
     System.out.printf(
-        "a summary of %d KB: taken in %.1f ms, encoded in %.0f, loaded in %.0f%n",
+        "a summary of %d KB: taken in %.1f to %.1f ms, encoded in %.0f, loaded in %.0f%n",
         bytes.length >> 10,
-        (takenNs - startNs) / 1e6,
+        leastNs / 1e6, mostNs / 1e6,
         (encodedNs - takenNs) / 1e6,
         (System.nanoTime() - encodedNs) / 1e6);
   }
@@ -86,9 +97,12 @@ public final class StateBenchmark {
   private void halt() {
     busyNs = longestNs = 0;
     day.inputs.add(new Input.Recall(Entry.Halt.ALL, CancelScope.ALL));
+    step(0);
+    long firstNs = longestNs;
+    longestNs = 0;
     while (day.state.restingOrders() > 0) {
       step(0);
     }
-    System.out.printf("a halt: %d ms; longest step %.1f ms%n", busyNs / 1_000_000, longestNs / 1e6);
+    System.out.printf("a halt: %d ms; first step %.1f ms, longest other %.1f%n", busyNs / 1_000_000, firstNs / 1e6, longestNs / 1e6);
   }
 }
