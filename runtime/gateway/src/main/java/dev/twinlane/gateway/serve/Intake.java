@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.IntArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * nothing.
  */
 final class Intake {
-
 
   /** So many may follow a pulse of the other site, which thus cannot fall far behind. */
   private static final int BETWEEN_PULSES = 2 * Window.MOST;
@@ -274,7 +272,6 @@ final class Intake {
       otherPulses = replica.otherPulses();
       sinceOthersPulse = 0;
     }
-    return window.hasRoom(replica.hasCompany())
-        && sinceOthersPulse < BETWEEN_PULSES;
+    return window.hasRoom(replica.hasCompany()) && sinceOthersPulse < BETWEEN_PULSES;
   }
 }

@@ -1,9 +1,9 @@
 package dev.twinlane.gateway.serve;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives turns to those who wait in three ranks. While all ranks are taken, of eight turns the quiet

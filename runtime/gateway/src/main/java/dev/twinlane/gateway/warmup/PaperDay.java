@@ -18,6 +18,7 @@ import dev.twinlane.gateway.state.Input;
 import dev.twinlane.gateway.state.login.Outgoing;
 import dev.twinlane.gateway.state.order.OrderBytes;
 import dev.twinlane.io.Site;
+import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.OrderIds;
@@ -158,10 +159,25 @@ final class PaperDay implements Effects {
     fenceAll(south, epoch);
     trade(south, epoch);
 
+    haltAShelvedBook(epoch);
     placeAll(south, epoch, false);
     south.atSite.proposer().propose(new Input.CloseDay(1, false));
     settle();
     GatewayState.check(state.summary().get());
+  }
+
+  /** A real gateway keeps most resting orders as records, and a halt must not be its first. */
+  private void haltAShelvedBook(long epoch) {
+    for (int i = 0; i < RUSHING_ORDERS / 4; i++) {
+      placeAll(south, epoch, false);
+    }
+    settle();
+    state.saveOrders(Integer.MAX_VALUE, true);
+    for (int strategy = 0; strategy < STRATEGIES; strategy++) {
+      south.worker.tell(
+          VenueMessage.CODEC, new VenueMessage.CancelAll(strategy, CancelScope.ALL, 0));
+    }
+    settle();
   }
 
   private void fenceAll(Member emitter, long epoch) {

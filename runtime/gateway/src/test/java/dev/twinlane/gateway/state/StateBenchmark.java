@@ -3,7 +3,6 @@ package dev.twinlane.gateway.state;
 import com.sun.management.ThreadMXBean;
 import dev.twinlane.io.Versions;
 import dev.twinlane.wire.CancelScope;
-import dev.twinlane.wire.Entry;
 import java.lang.management.ManagementFactory;
 import java.util.function.Supplier;
 
@@ -89,20 +88,25 @@ public final class StateBenchmark {
     System.out.printf(
         "a summary of %d KB: taken in %.1f to %.1f ms, encoded in %.0f, loaded in %.0f%n",
         bytes.length >> 10,
-        leastNs / 1e6, mostNs / 1e6,
+        leastNs / 1e6,
+        mostNs / 1e6,
         (encodedNs - takenNs) / 1e6,
         (System.nanoTime() - encodedNs) / 1e6);
   }
 
   private void halt() {
     busyNs = longestNs = 0;
-    day.inputs.add(new Input.Recall(Entry.Halt.ALL, CancelScope.ALL));
+    for (int strategy = 0; strategy < BusyDay.STRATEGIES; strategy++) {
+      day.inputs.add(new Input.Halt(strategy, CancelScope.ALL));
+    }
     step(0);
     long firstNs = longestNs;
     longestNs = 0;
     while (day.state.restingOrders() > 0) {
       step(0);
     }
-    System.out.printf("a halt: %d ms; first step %.1f ms, longest other %.1f%n", busyNs / 1_000_000, firstNs / 1e6, longestNs / 1e6);
+    System.out.printf(
+        "a halt: %d ms; first step %.1f ms, longest other %.1f%n",
+        busyNs / 1_000_000, firstNs / 1e6, longestNs / 1e6);
   }
 }
