@@ -21,6 +21,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** The order connection to the simulated exchange or the gateway. */
 public final class LinkedVenue implements Venue, LinkHandler {
+  /** A gateway reads about so many intents from a link in one round. */
+  private static final int MOST_UNREAD = 2048;
+
   private final Environment environment;
   private final VenueMessage.Login login;
   private final Settings settings;
@@ -33,6 +36,13 @@ public final class LinkedVenue implements Venue, LinkHandler {
   private long dayEndedNs;
   private long timeOfTodayNs;
   private long pingAtNs;
+  private long intentsSent;
+  private long intentsRead;
+
+  /** The echo of a ping from this time on shows that {@link #intentsMarked} have been read. */
+  private long markedNs;
+
+  private long intentsMarked;
   private boolean echoing;
   private boolean takesDates;
   private Consumer<VenueMessage.Answer> listener = answer -> {};
@@ -103,7 +113,25 @@ public final class LinkedVenue implements Venue, LinkHandler {
       submission.write(frame, 0);
       link.send(frame, 0, Submission.BYTES);
       environment.passed(Milestone.SENT, OrderIds.position(submission.order.id));
+      intentsSent++;
+      if (toGateway
+          && intentsMarked == intentsRead
+          && intentsSent - intentsRead >= MOST_UNREAD / 2) {
+        intentsMarked = intentsSent;
+        markedNs = environment.nowNs();
+        ping(markedNs);
+      }
     }
+  }
+
+  @Override
+  public boolean isCrowded() {
+    return toGateway && intentsSent - intentsRead >= MOST_UNREAD;
+  }
+
+  @Override
+  public long intentsRead() {
+    return intentsRead;
   }
 
   @Override
@@ -135,10 +163,14 @@ public final class LinkedVenue implements Venue, LinkHandler {
         environment.alarm(About.ALL, "the exchange stopped echoing; holding back every order");
         echoing = false;
       }
-      VenueMessage.CODEC.send(dialer.link(), new VenueMessage.Ping(nowNs));
-      echoes.onSent(nowNs);
+      ping(nowNs);
     }
     return Math.min(pingAtNs, dialer.poll(nowNs));
+  }
+
+  private void ping(long nowNs) {
+    VenueMessage.CODEC.send(dialer.link(), new VenueMessage.Ping(nowNs));
+    echoes.onSent(nowNs);
   }
 
   @Override
@@ -161,6 +193,7 @@ public final class LinkedVenue implements Venue, LinkHandler {
 
   private void onEcho(VenueMessage.Echo echo) {
     echoing = true;
+    intentsRead = echo.sentNs() >= markedNs ? intentsMarked : intentsRead;
     echoes.onAnswered(echo.sentNs(), environment.nowNs());
     clock.onEcho(echo.sentNs(), echo.timeNs());
     dayEndedNs = echo.dayEndedNs();
@@ -175,6 +208,8 @@ public final class LinkedVenue implements Venue, LinkHandler {
   @Override
   public void onClose(Link link) {
     session = 0;
+    intentsMarked = intentsSent;
+    intentsRead = intentsSent;
     clock.reset();
   }
 }

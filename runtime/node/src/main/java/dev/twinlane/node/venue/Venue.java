@@ -62,4 +62,14 @@ public interface Venue extends Agent {
 
   /** Sends what was queued without waiting for the end of the round. */
   void flush();
+
+  /** Returns whether so many intents are on the link that a further one would wait long there. */
+  default boolean isCrowded() {
+    return false;
+  }
+
+  /** Returns how many of the intents that were sent are known to have left the link. */
+  default long intentsRead() {
+    return 0;
+  }
 }

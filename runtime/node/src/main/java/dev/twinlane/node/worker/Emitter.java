@@ -21,6 +21,12 @@ final class Emitter {
   /** A replica that reads its grant this long after the control link told of it is behind. */
   private static final long BEHIND_NS = 100_000_000L;
 
+  /**
+   * On a crowded link, each strategy may still send so many intents each time the gateway has read
+   * on. So a burst waits in its outbox, where it holds up no other strategy.
+   */
+  private static final int SHARE_OF_A_CROWDED_LINK = 16;
+
   /** What all of a worker's emitters share. */
   record Means(Environment environment, Venue venue, Lease lease, Proposer proposer) {}
 
@@ -35,6 +41,7 @@ final class Emitter {
     AWAIT_LEASE,
     AWAIT_ECHO,
     AWAIT_LIFTING,
+    AWAIT_ROOM,
     /** A halt holds this leg, but the first is sent. Once that is answered, it stands alone. */
     AWAIT_ANSWER
   }
@@ -78,6 +85,8 @@ final class Emitter {
   private long decidedId;
 
   private boolean lastCancelled;
+  private long sentLately;
+  private long sentLatelyAtRead;
 
   /** The last decided intent that was a single order or a group's first leg. */
   private long lastFirstId;
@@ -168,7 +177,7 @@ final class Emitter {
         case AWAIT_LIFTING -> {
           return true; // A new standing wakes the slot.
         }
-        case AWAIT_LEASE, AWAIT_ECHO, AWAIT_ANSWER -> {
+        case AWAIT_LEASE, AWAIT_ECHO, AWAIT_ROOM, AWAIT_ANSWER -> {
           return false;
         }
       }
@@ -234,7 +243,12 @@ final class Emitter {
     if (halted && stoppable && !held) {
       return Step.AWAIT_LIFTING;
     } else if (!order.linked) {
-      return held || overtaken(order) || stale(order) ? Step.CANCEL : Step.SEND;
+      if (held || overtaken(order) || stale(order)) {
+        return Step.CANCEL;
+      }
+      return means.venue.isCrowded() && sentLately() >= SHARE_OF_A_CROWDED_LINK
+          ? Step.AWAIT_ROOM
+          : Step.SEND;
     } else if (lastCancelled) {
       return Step.CANCEL_WITH_FIRST;
     }
@@ -268,10 +282,17 @@ final class Emitter {
       return; // The replica is damaged, and its outbox shows nothing more.
     }
     submission.seal(reread);
+    sentLately = sentLately() + 1;
+    sentLatelyAtRead = means.venue.intentsRead();
     means.venue.send(submission);
     if (submission.order.cause == Order.Cause.TICK) {
       means.environment.orderSent(ageNs(submission.order));
     }
+  }
+
+  /** Returns how many intents it has sent since the gateway was last known to read on. */
+  private long sentLately() {
+    return sentLatelyAtRead == means.venue.intentsRead() ? sentLately : 0;
   }
 
   /** A cancellation is committed, though the replica may be far from reading it. */

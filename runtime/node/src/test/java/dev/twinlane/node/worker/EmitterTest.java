@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.fakes.World;
 import dev.twinlane.io.Names;
+import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.Guards;
 import dev.twinlane.wire.VenueMessage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -228,6 +230,31 @@ class EmitterTest {
     assertThat(rig.sent).as("sent past an order that was lost").isEmpty();
     start();
     assertThat(rig.sent).containsExactly(lost, next);
+  }
+
+  @Test
+  void burstWaitsInTheOutboxUntilTheGatewayHasReadOn() {
+    int burst = 5000;
+    var limits =
+        new Deployment.Limits(60_000_000_000L, 1, 2 * burst, 2 * burst, 2 * burst)
+            .with(Guards.DEFAULTS.withRates(2 * burst, 1));
+    WorkerRig atAGateway = new WorkerRig(WorkerRig.TOPOLOGY.withGateway(), limits);
+    long epoch = atAGateway.grant();
+    for (int i = 1; i < burst; i++) {
+      atAGateway.log.addTick(atAGateway.world.nowNs(), 1);
+    }
+    long lastId = atAGateway.tick(1, 0);
+    atAGateway.world.runUntil(() -> atAGateway.intent(lastId) != null, 10 * World.SECOND_NS);
+    atAGateway.answer(new VenueMessage.Inherited(0, epoch, new long[0], new long[0]));
+    atAGateway.runMs(100);
+    atAGateway.echoing = false;
+    atAGateway.fenced(epoch);
+    atAGateway.runMs(100);
+    assertThat(atAGateway.sent.size()).as("sent ahead of an echo").isEqualTo(2048);
+
+    atAGateway.echoing = true;
+    atAGateway.runMs(100);
+    assertThat(atAGateway.sent).hasSize(burst).isSorted().doesNotHaveDuplicates();
   }
 
   private long start() {

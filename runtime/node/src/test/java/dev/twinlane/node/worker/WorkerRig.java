@@ -63,6 +63,8 @@ final class WorkerRig {
   static final long FAR_PAIR_PRICE = 77;
 
   static final int FAR_SYMBOL = VenueSymbols.first(1);
+  static final Topology TOPOLOGY = new Topology(1, 1, List.of(Site.SOUTH), Settings.DEFAULTS);
+
   private static final byte[] JAR = {1};
 
   final World world = new World(1);
@@ -105,6 +107,7 @@ final class WorkerRig {
   int heapPercent;
 
   boolean renewing = true;
+  boolean echoing = true;
   Control.Role role = Control.Role.HOST;
 
   /** The position that standings speak of, if not the log's last. */
@@ -113,20 +116,8 @@ final class WorkerRig {
   long exchangeAheadNs;
   long dayEndedNs;
 
-  private final Deployment deployment =
-      new Deployment(
-          0,
-          "s",
-          0,
-          Site.NORTH,
-          1,
-          StrategyCode.hash(JAR),
-          "",
-          Map.of(),
-          new int[] {0, FAR_SYMBOL},
-          0,
-          Deployment.Limits.DEFAULTS);
-  private final long deployedAt = log.add(new Entry.Deploy(deployment));
+  private final Deployment deployment;
+  private final long deployedAt;
   private final Map<Long, Order> intents = new HashMap<>();
   private final FakeEndpoint<Agent> logNode = world.start("north.log/0", this::logNode);
   private final Map<Link, Integer> subscriptions = new LinkedHashMap<>();
@@ -142,12 +133,32 @@ final class WorkerRig {
   private long epoch;
 
   WorkerRig() {
-    Topology topology = new Topology(1, 1, List.of(Site.SOUTH), Settings.DEFAULTS);
+    this(TOPOLOGY, Deployment.Limits.DEFAULTS);
+  }
+
+  WorkerRig(Topology topology, Deployment.Limits limits) {
+    deployment = deployment(limits);
+    deployedAt = log.add(new Entry.Deploy(deployment));
     WorkerLaneId self = new WorkerLaneId(Site.NORTH, 1, 0);
-    exchange = world.start(Names.EXCHANGE, this::exchange);
+    exchange = world.start(topology.venueEndpoint(Site.NORTH), this::exchange);
     worker = world.start(WORKER + "/0", env -> Nodes.workerLane(env, topology, self, new Hooks()));
     log.add(new Entry.Session(0, 0, true));
     runMs(1_000);
+  }
+
+  private static Deployment deployment(Deployment.Limits limits) {
+    return new Deployment(
+        0,
+        "s",
+        0,
+        Site.NORTH,
+        1,
+        StrategyCode.hash(JAR),
+        "",
+        Map.of(),
+        new int[] {0, FAR_SYMBOL},
+        0,
+        limits);
   }
 
   /** Grants the right to the worker as it last renewed, and returns the epoch. */
@@ -354,7 +365,7 @@ final class WorkerRig {
           VenueMessage message = VenueMessage.CODEC.decode(buffer, offset, length);
           if (message instanceof VenueMessage.Fence fence) {
             fences.add(fence.epoch());
-          } else if (message instanceof VenueMessage.Ping ping) {
+          } else if (message instanceof VenueMessage.Ping ping && echoing) {
             VenueMessage.CODEC.send(
                 link,
                 new VenueMessage.Echo(ping.sentNs(), world.nowNs() + exchangeAheadNs, dayEndedNs));
