@@ -2,7 +2,7 @@
 
 **Seen.** `LastStartScriptsTest.archiveThatFillsLaterKeepsWhatItHasTaken` failed at seed 1 of `70dd2f32`, and passed again once a summary was a few bytes shorter. Both archives were full, workers returned after a long outage, and the log nodes ended full for good. On a disk of 700 KB in place of 768, one seed of 18 failed at `54e8b31e`.
 
-**Cause.** I printed each entry that was logged while a disk was low, with the free bytes. The guess had been reports. In that trace there was none: two thirds of the bytes were **hashes**. A replica that replays a backlog publishes a hash for every checkpoint in it, so their number grows with the outage and with the strategies. No reserve is large enough for that.
+**Cause.** I printed each entry that was logged while a disk was low, with the free bytes. The guess had been reports. In that trace there was none: over half of the bytes were **hashes**. A replica that replays a backlog publishes a hash for every checkpoint in it, so their number grows with the outage and with the strategies. No reserve is large enough for that.
 
 Wider runs showed four smaller ways to the same end:
 

@@ -23,13 +23,41 @@ public final class LinkBenchmark {
   public static void main(String[] arguments) throws Exception {
     Path directory = Path.of(arguments[0]);
     boolean spin = arguments.length > 1;
-    Certificates.generate(directory, 1, List.of("north.log", "witness"));
+    Certificates.generate(directory, 1, List.of("north.log", "north.worker1", "witness"));
     try (Peer north = new Peer(new Identity(directory, 1, "north.log"), "north.log/0", spin);
         Peer witness = new Peer(new Identity(directory, 1, "witness"), "witness", spin)) {
       roundTrips(north, witness);
       throughput(north, witness, 100);
       throughput(north, witness, 16_384);
       timers(north);
+      sends("a socket", north, witness, "witness");
+    }
+    try (Peer log = new Peer(new Identity(directory, 1, "north.log"), "north.log/0", spin);
+        Peer worker = new Peer(new Identity(directory, 1, "north.worker1"), "worker", spin)) {
+      sends("a ring", worker, log, "north.log/0");
+    }
+  }
+
+  /** Times a send and its flush at the pace of a busy lane, to a reader that spins or sleeps. */
+  private static void sends(String way, Peer from, Peer to, String endpoint) throws Exception {
+    to.run(() -> to.host.network().listen("paced", node -> true, (l, b, o, n) -> {}));
+    from.dial(to.address, endpoint, "paced", from);
+    Link link = Peer.next(from.opened);
+    UnsafeBuffer frame = new UnsafeBuffer(new byte[4096]);
+    for (boolean urgent : new boolean[] {true, false}) {
+      to.run(() -> to.host.setUrgent(urgent));
+      Samples samples = new Samples(SAMPLES / 4);
+      long[] dueNs = {Host.nowNs()};
+      from.agent =
+          nowNs -> {
+            if (nowNs >= dueNs[0]) {
+              link.send(frame, 0, frame.capacity());
+              link.flush();
+              dueNs[0] = samples.add(Host.nowNs() - nowNs) ? nowNs + 300_000 : Long.MAX_VALUE;
+            }
+            return dueNs[0];
+          };
+      samples.print("send of 4 KB by " + way + (urgent ? "" : ", to a reader that sleeps"));
     }
   }
 
@@ -129,8 +157,8 @@ public final class LinkBenchmark {
       full.await();
       long[] warm = Arrays.stream(timesNs).skip(count / 2).sorted().toArray();
       System.out.printf(
-          "%s: p50 %d us, p99 %d us%n",
-          what, warm[warm.length / 2] / 1000, warm[warm.length * 99 / 100] / 1000);
+          "%s: p50 %.1f us, p99 %.1f us%n",
+          what, warm[warm.length / 2] / 1e3, warm[warm.length * 99 / 100] / 1e3);
     }
   }
 }
