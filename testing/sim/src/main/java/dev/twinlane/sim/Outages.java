@@ -15,6 +15,7 @@ import java.util.List;
 record Outages(Stage stage, Site site) {
   private static final long FAILOVER_NS = 60 * MILLISECOND_NS;
   private static final long HANDOVER_NS = 20 * MILLISECOND_NS;
+  private static final long HICCUP_NS = 30 * MILLISECOND_NS;
   private static final long BY_WITNESS_NS = 9 * MILLISECOND_NS;
 
   List<Ailment> all() {
@@ -28,7 +29,14 @@ record Outages(Stage stage, Site site) {
         new Ailment("outage handover", MILLISECOND_NS, HANDOVER_NS, this::handOver),
         farWitness(nodes, 50),
         farWitness(nodes, 100),
-        farWitness(nodes, 150));
+        farWitness(nodes, 150),
+        new Ailment("outage after a hiccup", BY_WITNESS_NS, FAILOVER_NS, () -> killLater(nodes)));
+  }
+
+  /** The other site's worker has lately stalled, so a holder would be given as long. */
+  private void killLater(List<FakeNode> nodes) {
+    stage.world.node(Names.worker(site.other(), 1)).pauseFor(HICCUP_NS);
+    stage.world.after(10 * HICCUP_NS, () -> kill(nodes));
   }
 
   private Ailment farWitness(List<FakeNode> nodes, long roundTripMs) {

@@ -26,6 +26,7 @@ class SlowSweepTest {
     "5, process south.log rising 12ms",
     "2, outage worker",
     "3, outage handover",
+    "6, outage after a hiccup",
     "2, outage witness 100ms",
     "5, outage witness 150ms",
     "7, outage witness 150ms"

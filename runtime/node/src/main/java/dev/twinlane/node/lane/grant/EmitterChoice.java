@@ -239,7 +239,7 @@ final class EmitterChoice {
     WorkerHealth.Vitals twin = vitals(strategy, strategy.right.site().other());
     long silentNs = nowNs - holder.heardNs();
     // With the other site's log node down, a twin that speaks and is no guest is of this site.
-    boolean siteLost = leases.peerIsDown() && twin.speaking(nowNs) && !twin.guest();
+    boolean siteLost = leases.peerSeemsDown() && twin.speaking(nowNs) && !twin.guest();
     long hiccupNs = siteLost ? 0 : Math.max(twin.hiccupNs(nowNs), judge(strategy, nowNs).noiseNs());
     long bothBehindNs =
         Math.min(twin.lagNs(number) / 2, holder.lagNs(number))

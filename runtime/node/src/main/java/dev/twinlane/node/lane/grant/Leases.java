@@ -141,9 +141,9 @@ public final class Leases {
     return log.deaf();
   }
 
-  /** Returns whether the witness has lost the other site's log node too. */
-  boolean peerIsDown() {
-    return log.peerState() == ReplicatedLog.PeerState.DOWN;
+  /** Returns whether the witness misses the other site's log node too. */
+  boolean peerSeemsDown() {
+    return log.peerSeemsDown();
   }
 
   /** Returns how long a confirmation now waits for the log. */
