@@ -3,8 +3,8 @@
  *
  * One holder renews off the log. The leader answers with a length, its term, and the next position
  * of its log. The holder's log node passes the answer on once it has applied that position in that
- * term. A length above the usual one stands behind the holder's logged limit, which a new leader
- * waits out, counting from when it got the last entry of earlier terms. At the earliest, that is when
+ * term. A length above the usual one stands behind the holder's logged limit. A new leader
+ * waits out that limit or the usual length, counting from when it got the last entry of earlier terms. At the earliest, that is when
  * the entry was written. Renewals and answers are delayed or lost, and a deposed leader goes on answering.
  *
  * Each flag -DM_... drops one rule, and must break the check:
@@ -88,9 +88,9 @@ inline elect() {
 #if defined(M_NO_FLOOR)
   leaseLeft = 0;
 #elif defined(M_LIMIT_IGNORED)
-  leaseLeft = SHORT;
+  leaseLeft = (QUIET < SHORT -> SHORT - QUIET : 0);
 #else
-  leaseLeft = (limit == LONG -> LONG - QUIET : SHORT);
+  leaseLeft = (limit == LONG -> LONG - QUIET : (QUIET < SHORT -> SHORT - QUIET : 0));
 #endif
   longLeft = (limit == LONG -> LONG - QUIET : 0);
   recallLeft = (recalled -> leaseLeft : 0)

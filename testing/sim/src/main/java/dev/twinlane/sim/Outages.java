@@ -30,7 +30,17 @@ record Outages(Stage stage, Site site) {
         farWitness(nodes, 50),
         farWitness(nodes, 100),
         farWitness(nodes, 150),
-        new Ailment("outage after a hiccup", BY_WITNESS_NS, FAILOVER_NS, () -> killLater(nodes)));
+        new Ailment("outage after a hiccup", BY_WITNESS_NS, FAILOVER_NS, () -> killLater(nodes)),
+        new Ailment(
+            "outage of all emitters", BY_WITNESS_NS, FAILOVER_NS, () -> gatherAndKill(nodes)));
+  }
+
+  /** One lane then loses its leader and its emitters together. */
+  private void gatherAndKill(List<FakeNode> nodes) {
+    for (int lane = 0; lane < stage.plan.topology().lanes(); lane++) {
+      stage.operator.command(lane, new Entry.Handover(site.other(), 0, true), () -> {});
+    }
+    stage.world.after(10 * HICCUP_NS, () -> kill(nodes));
   }
 
   /** The other site's worker has lately stalled, so a holder would be given as long. */

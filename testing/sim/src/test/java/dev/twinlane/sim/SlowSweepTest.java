@@ -27,6 +27,7 @@ class SlowSweepTest {
     "2, outage worker",
     "3, outage handover",
     "6, outage after a hiccup",
+    "2, outage of all emitters",
     "2, outage witness 100ms",
     "5, outage witness 150ms",
     "7, outage witness 150ms"

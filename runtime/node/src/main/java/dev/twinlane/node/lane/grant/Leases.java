@@ -43,6 +43,9 @@ public final class Leases {
   /** By when every lease that an earlier leader gave has ended, but for those with a limit. */
   private final long inheritedEndNs;
 
+  /** One such lease from this term's start, which gives a holder the time to find this leader. */
+  private final long graceEndNs;
+
   /** Pairs of a position that confirmations wait for and when the first did, oldest first. */
   private final LongArrayQueue awaited = new LongArrayQueue();
 
@@ -82,7 +85,9 @@ public final class Leases {
     this.settings = settings;
     this.output = output;
     limitOfAllNs = state.leaseLimits.ofAllNs();
-    inheritedEndNs = nowNs + Math.max(settings.leaseNs(), limitOfAllNs);
+    long usualNs = Math.max(settings.leaseNs(), limitOfAllNs);
+    inheritedEndNs = inheritedNs + usualNs;
+    graceEndNs = nowNs + usualNs;
     for (Entry.LeaseLimit limit : state.leaseLimits.ofHolders()) {
       limitsNs.put(limit.holder(), limit.lengthNs());
       endsNs.put(limit.holder(), inheritedNs + limit.lengthNs());
@@ -131,9 +136,13 @@ public final class Leases {
     output.accept(renewal.site, confirmation);
   }
 
-  /** Returns by when every lease that a holder has been given so far has ended. */
+  /**
+   * Returns by when every lease that a holder has been given so far has ended. Early in a term it
+   * is later than that, unless the other site is down and its holders will not renew.
+   */
   long endNs(long holder) {
-    return Math.max(inheritedEndNs, endsNs.get(holder));
+    long endNs = Math.max(inheritedEndNs, endsNs.get(holder));
+    return endNs >= graceEndNs || peerSeemsDown() ? endNs : graceEndNs;
   }
 
   /** Returns whether a worker's silence may be this node's own deafness. */
@@ -225,7 +234,7 @@ public final class Leases {
   private void endPeriod(long nowNs) {
     // A holder's limit is dropped in favour of the usual length, so the log must have that first.
     boolean tooShort = limitOfAllNs < settings.leaseNs() && !limitsNs.isEmpty();
-    if (tooShort || (limitOfAllNs > settings.leaseNs() && nowNs >= inheritedEndNs)) {
+    if (tooShort || (limitOfAllNs > settings.leaseNs() && nowNs >= graceEndNs)) {
       logUsualLength();
     }
     if (!limitsNs.isEmpty()) {

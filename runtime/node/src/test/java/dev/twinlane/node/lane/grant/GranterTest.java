@@ -155,6 +155,18 @@ class GranterTest {
   }
 
   @Test
+  void newLeaderWhosePeerIsDownWaitsOneLeaseFromTheLastEntryThatItGot() {
+    lagsMs.remove(Site.NORTH);
+    runMs(LEASE_MS - 1);
+    log.peerState = SoloLog.PeerState.DOWN;
+    newLeader(nowNs - 30 * MS);
+    runMs(LEASE_MS - 31);
+    assertThat(grants()).containsExactly(TO_NORTH);
+    runMs(1);
+    assertThat(grants()).containsExactly(TO_NORTH, TO_SOUTH);
+  }
+
+  @Test
   void laggingHolderIsRecalledAndItsReleaseEndsTheWait() {
     lagsMs.put(Site.NORTH, 1000L);
     runMs(LEASE_MS);
