@@ -59,6 +59,10 @@ public record FixPlan(
         Failover.NONE);
   }
 
+  FixPlan with(Failover offers) {
+    return new FixPlan(venues, logins, dataLogins, oneLineOnly, sessionRejectRatio, fillRatio, rate, quirks, symbols, offers);
+  }
+
   static FixPlan draw(Dice dice) {
     int quirksInFour = dice.between(0, 3);
     Set<Quirk> quirks =

@@ -1,5 +1,6 @@
 package dev.twinlane.sim;
 
+import dev.twinlane.gateway.Failover;
 import static dev.twinlane.fakes.World.MICROSECOND_NS;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static dev.twinlane.fakes.World.SECOND_NS;
@@ -66,8 +67,16 @@ final class TimedTrial {
 
   /** Starts the cluster, and lets it trade for a while. */
   TimedTrial(long seed, Sim.Venue venue, @Nullable PrintStream trace) {
+    this(seed, venue == Sim.Venue.FIX ? plan(seed).at(FIX_VENUE) : plan(seed), trace);
+  }
+
+  /** Likewise, at a FIX venue that helps with a silent site. */
+  TimedTrial(long seed, Failover offers) {
+    this(seed, plan(seed).at(FIX_VENUE.with(offers)), null);
+  }
+
+  private TimedTrial(long seed, Plan plan, @Nullable PrintStream trace) {
     world = new World(seed);
-    Plan plan = venue == Sim.Venue.FIX ? plan(seed).at(FIX_VENUE) : plan(seed);
     stage = new Stage(world, new Dice(world.random()), plan, new Events(world, trace));
     useReferenceLinks();
     stage.plan.deployments().forEach(d -> stage.operator.deploy(d, Strategies.jar(), () -> {}));
