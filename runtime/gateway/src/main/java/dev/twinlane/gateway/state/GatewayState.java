@@ -366,6 +366,7 @@ public final class GatewayState {
       login.listed = venue.logins().contains(login.name());
       login.throttle.setRate(venue.rate());
       login.detour.allowed = venue.crossCancel();
+      login.standing.isEvictable = venue.evicts();
       login.standing.isDropCopy = venue.dropCopyLogins().contains(login.name());
       login.standing.hasDropCopy = !venue.dropCopyLogins().isEmpty();
     }

@@ -99,7 +99,8 @@ public final class Spread {
    */
   public boolean sendsHome(Login login, int strategy, Site emitter) {
     if (login.standing.spare) {
-      return state.tenure(Site.NORTH).present() && state.tenure(Site.SOUTH).present();
+      Site other = login.holding().isAt(Site.NORTH) ? Site.SOUTH : Site.NORTH;
+      return state.tenure(other).present() && state.silentNs(other) <= Login.PULSE_GRACE_NS;
     }
     Login home =
         login.holding().isAt(emitter) ? null : pick(strategy, emitter, true, login.venue());

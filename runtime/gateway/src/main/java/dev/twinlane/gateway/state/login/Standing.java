@@ -20,6 +20,9 @@ public final class Standing {
 
   private boolean lost;
 
+  /** Whether its venue lets the other site seize it, which is as quick as a planned move. */
+  public boolean isEvictable;
+
   /** Whether it only gets copies of the other logins' reports. Such a login is not listed. */
   public boolean isDropCopy;
 
@@ -39,7 +42,7 @@ public final class Standing {
       boolean spare,
       long haltedNs,
       boolean isDropCopy,
-      boolean hasDropCopy) {}
+      boolean hasDropCopy, boolean isEvictable) {}
 
   Standing(Login login, Optional<Saved> saved) {
     this.login = login;
@@ -52,14 +55,15 @@ public final class Standing {
           haltedNs = one.haltedNs;
           isDropCopy = one.isDropCopy;
           hasDropCopy = one.hasDropCopy;
+ isEvictable = one.isEvictable;
         });
   }
 
   Optional<Saved> saved() {
-    return servedNs == 0 && missedNs == 0 && haltedNs == 0 && !hasDropCopy
+    return servedNs == 0 && missedNs == 0 && haltedNs == 0 && !hasDropCopy && !isEvictable
         ? Optional.empty()
         : Optional.of(
-            new Saved(servedNs, missedNs, lost, spare, haltedNs, isDropCopy, hasDropCopy));
+            new Saved(servedNs, missedNs, lost, spare, haltedNs, isDropCopy, hasDropCopy, isEvictable));
   }
 
   /** It takes two pulses to find a login lost, since the whole log may have stood still. */
@@ -68,7 +72,7 @@ public final class Standing {
       servedNs = timeNs;
       lost = false;
     } else if (!login.isAttended(timeNs)) {
-      long limitNs = login.hasLoggedOut() ? MOVE_NS : LoginChoice.LIVELY_NS;
+      long limitNs = login.hasLoggedOut() || isEvictable ? MOVE_NS : LoginChoice.LIVELY_NS;
       lost |= missedNs > servedNs && timeNs - servedNs > limitNs;
       missedNs = timeNs;
     }
@@ -82,6 +86,11 @@ public final class Standing {
   /** Returns whether nobody has served it for so long that nothing should wait for it. */
   public boolean isLost() {
     return lost;
+  }
+
+  /** Returns whether it is unattended, and likely to be served again in a moment. */
+  public boolean isSoonBack(long timeNs) {
+    return isEvictable && !lost && !login.isAttended(timeNs);
   }
 
   /** Returns whether it has been attended without a break for long enough to return to it. */
