@@ -128,6 +128,12 @@ groups:
         annotations:
           summary: "{{ $labels.subject }}: Read its last output, and start it again."
           runbook: docs/runbook.md#nodeunreachable
+      - alert: LoginsAtOneSite
+        expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="LoginsAtOneSite"})
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.subject }}: Let its orders end, or restart a login."
+          runbook: docs/runbook.md#loginsatonesite
       - alert: DropCopyDiffers
         expr: min without (instance, name) (twinlane_alert_start_time_seconds{name="DropCopyDiffers"})
         labels: {severity: warning}

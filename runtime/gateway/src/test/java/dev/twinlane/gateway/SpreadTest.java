@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sixteen strategies, of which the even ones emit at South, keep orders resting on four logins. */
 class SpreadTest {
@@ -51,6 +53,18 @@ class SpreadTest {
     assertThat(openLogins()).isEqualTo(Map.of("north", 2L, "south", 2L));
     assertThat(rig.session("B").heard("A")).hasSize(1);
     assertThat(rig.session("D").heard("A")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"A", "B"})
+  void aLoginThatAnOperatorRestartsGoesToTheSiteThatHasTooFew(String login) {
+    rig.node(Site.SOUTH).crash();
+    rig.await(() -> openLogins().equals(Map.of("north", 4L)));
+    rig.node(Site.SOUTH).restart();
+    rig.await(() -> rig.status(Site.SOUTH).current());
+    rig.command(new GatewayControl.Restart(login, 0, 0));
+    rig.world.runFor(100 * MS);
+    assertThat(rig.login(login).holder()).isEqualTo("south");
   }
 
   private void grantAtHome() {

@@ -60,7 +60,17 @@ public record FixPlan(
   }
 
   FixPlan with(Failover offers) {
-    return new FixPlan(venues, logins, dataLogins, oneLineOnly, sessionRejectRatio, fillRatio, rate, quirks, symbols, offers);
+    return new FixPlan(
+        venues,
+        logins,
+        dataLogins,
+        oneLineOnly,
+        sessionRejectRatio,
+        fillRatio,
+        rate,
+        quirks,
+        symbols,
+        offers);
   }
 
   static FixPlan draw(Dice dice) {

@@ -1,6 +1,5 @@
 package dev.twinlane.sim;
 
-import dev.twinlane.gateway.Failover;
 import static dev.twinlane.fakes.World.MICROSECOND_NS;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static dev.twinlane.fakes.World.SECOND_NS;
@@ -9,6 +8,7 @@ import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.exchange.ExchangeConfig;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.World;
+import dev.twinlane.gateway.Failover;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.market.MarketConfig;

@@ -15,7 +15,11 @@ class SilentSiteTest {
   @EnumSource
   void whereTheVenueEvictsNoOrderWaitsLongOrExpires(Site site) {
     TimedTrial trial = new TimedTrial(1, new Failover(true, false, false));
-    Ailment pause = trial.ailments(site).stream().filter(one -> one.name().equals("outage site pauses")).findAny().orElseThrow();
+    Ailment pause =
+        trial.ailments(site).stream()
+            .filter(one -> one.name().equals("outage site pauses"))
+            .findAny()
+            .orElseThrow();
     TimedTrial.Figures figures = trial.suffer(pause);
     assertThat(figures.expired()).isZero();
     assertThat(figures.longestNs()).isLessThan(150 * MILLISECOND_NS);

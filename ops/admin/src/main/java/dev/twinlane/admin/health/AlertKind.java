@@ -31,6 +31,7 @@ public enum AlertKind {
   DISK_FULL(Severity.CRITICAL, 0, "Free space on its data disk, or mend what holds the log."),
   LOG_IRREPLACEABLE(Severity.CRITICAL, 0, "Mend or retire the strategies, or enlarge the archive."),
   NODE_UNREACHABLE(Severity.WARNING, 2, "Read its last output, and start it again."),
+  LOGINS_AT_ONE_SITE(Severity.WARNING, 5, "Let its orders end, or restart a login."),
   DROP_COPY_DIFFERS(Severity.WARNING, 0, "Ask the broker about the fill that the text names."),
   DESK_SILENT(Severity.WARNING, 2, "Start the desk, so that its site can be halted in a split."),
   PART_SLOW(Severity.WARNING, 2, "Mend the disk, link or machine that the text names."),

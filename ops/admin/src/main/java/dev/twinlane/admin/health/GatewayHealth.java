@@ -116,9 +116,23 @@ public final class GatewayHealth {
             + (cover.crossCancel() ? "are cancelled through another login" : "cannot be cancelled");
   }
 
-  /** Names each venue at which one site holds more than its share of the order logins. */
-  List<String> unspread() {
-    List<String> remarks = new ArrayList<>();
+  /** One site holds more than its share of a venue's order logins. */
+  private record Imbalance(String venue, String text, boolean endsByItself) {}
+
+  /** Names the logins that are about to change sites. Any that has orders may stay all day. */
+  List<String> handovers() {
+    return imbalances().stream().filter(Imbalance::endsByItself).map(Imbalance::text).toList();
+  }
+
+  List<Alert> imbalanceAlerts() {
+    return imbalances().stream()
+        .filter(one -> !one.endsByItself)
+        .map(one -> Alert.of(AlertKind.LOGINS_AT_ONE_SITE, one.venue, one.text))
+        .toList();
+  }
+
+  private List<Imbalance> imbalances() {
+    List<Imbalance> found = new ArrayList<>();
     for (int venue = 0;
         status != null && status.version() >= 5 && venue < venues().size();
         venue++) {
@@ -126,8 +140,9 @@ public final class GatewayHealth {
       for (Site site : Site.values()) {
         List<LoginStatus> held =
             wanted.stream().filter(one -> one.holder().equals(site.label())).toList();
+        boolean anyEmpty = !held.stream().allMatch(LoginStatus::hasOrders);
         if (held.size() > Spread.shareOf(wanted.size())) {
-          remarks.add(
+          String text =
               "%s%s holds %d of the %d logins for orders, and gives one to %s once %s"
                   .formatted(
                       at(venue),
@@ -135,13 +150,12 @@ public final class GatewayHealth {
                       held.size(),
                       wanted.size(),
                       site.other().label(),
-                      held.stream().allMatch(LoginStatus::hasOrders)
-                          ? "its orders have ended"
-                          : "that site can take it"));
+                      anyEmpty ? "that site can take it" : "its orders have ended");
+          found.add(new Imbalance(venues().get(venue), text, anyEmpty));
         }
       }
     }
-    return remarks;
+    return found;
   }
 
   /** Returns what in the gateway keeps a strategy from trading, or nothing. */

@@ -184,8 +184,11 @@ public record Health(
             .collect(Collectors.toSet());
     survey.workers().forEach((endpoint, worker) -> workers.put(endpoint, worker(worker, ended)));
     List<String> maintenance = maintenance(topology, survey);
-    List<String> unspread = maintenance.isEmpty() ? gateway.unspread() : List.of();
+    List<String> unspread = maintenance.isEmpty() ? gateway.handovers() : List.of();
     waiting.addAll(unspread);
+    if (maintenance.isEmpty() && survey.gateways().size() > 1) {
+      alerts.addAll(gateway.imbalanceAlerts());
+    }
     boolean ready =
         allLanesKnown
             && unspread.isEmpty()

@@ -31,6 +31,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class HealthTest {
@@ -185,6 +186,41 @@ class HealthTest {
     assertThat(String.join("\n", throughGateway(LoginStage.OPEN, LoginStage.OPEN)))
         .startsWith("READY")
         .containsPattern("DropCopyDiffers.*it shows a fill");
+  }
+
+  @Test
+  void loginsThatOrdersKeepAtOneSiteRaiseAnAlertAndLeaveItReady() {
+    lanes.put("south.log/0", lane("leader", 9, "", strategy(true, true, "")));
+    var status =
+        gateway(
+            Stream.of("A", "B")
+                .map(
+                    name ->
+                        new GatewayControl.LoginStatus(
+                            0,
+                            name,
+                            false,
+                            LoginStage.OPEN,
+                            "south",
+                            "",
+                            1,
+                            1,
+                            0,
+                            true,
+                            false,
+                            false))
+                .toList());
+    Survey survey =
+        new Survey(
+            lanes,
+            Map.of(),
+            null,
+            Map.of(),
+            Map.of("south.log/1", status, "north.log/1", status),
+            Map.of());
+    assertThat(String.join("\n", StatusText.lines(Health.of(ONE_LANE.withGateway(), survey))))
+        .startsWith("READY")
+        .containsPattern("LoginsAtOneSite.*south holds 2 of the 2");
   }
 
   @Test

@@ -15,9 +15,12 @@ final class Handback {
   /** How long the other site must have been back before it is offered a login. */
   private static final long FIRST_OFFER_NS = Connection.SECOND_NS;
 
+  private static final long LONGEST_OFFER_GAP_NS = 60 * Connection.SECOND_NS;
+
   private final Site site;
   private final List<String> logins;
   private final Map<String, LoginSlot> slots;
+  private int heldHere;
   private int heldThere;
   private long offerAtNs;
   private long offerGapNs = FIRST_OFFER_NS;
@@ -52,9 +55,14 @@ final class Handback {
       offerAtNs = nowNs + LoginHolder.MOVE_GAP_NS;
     } else if (nowNs >= offerAtNs && offered != null && offered.connection != null) {
       offered.connection.leave();
-      offerGapNs = Math.min(2 * offerGapNs, LoginHolder.LONGEST_OFFER_GAP_NS);
+      offerGapNs = Math.min(2 * offerGapNs, LONGEST_OFFER_GAP_NS);
       offerAtNs = nowNs + offerGapNs;
     }
+    heldHere = here;
     heldThere = there;
+  }
+
+  boolean hasItsShare() {
+    return heldHere >= Spread.shareOf(logins.size());
   }
 }

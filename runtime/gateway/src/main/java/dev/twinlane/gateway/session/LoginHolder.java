@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * A site's {@link LoginSlot}s at one venue, and when it gives a login up: in maintenance, to spread
@@ -28,7 +27,7 @@ public final class LoginHolder {
   /** A login that comes back in maintenance may have orders, so it stays for longer. */
   private static final long MAINTENANCE_GAP_NS = 5 * Connection.SECOND_NS;
 
-  static final long LONGEST_OFFER_GAP_NS = 600 * Connection.SECOND_NS;
+  private static final long LONGEST_OFFER_GAP_NS = 600 * Connection.SECOND_NS;
 
   private final SiteContext context;
   private final Site site;
@@ -38,7 +37,8 @@ public final class LoginHolder {
   private final List<LoginSlot> slots = new ArrayList<>();
   private final Heartbeats heartbeats;
   private final List<DropCopy> dropCopies = new ArrayList<>();
-  private final List<Handback> handbacks;
+  private final Handback orderHandback;
+  private final Handback copyHandback;
   private final Lateness lateness = new Lateness();
   private final LoginSlot.Dialling dialling;
   private final List<Route> dataRoutes;
@@ -74,10 +74,8 @@ public final class LoginHolder {
       dropCopies.add(copy);
       addSlot(login, home, copy::hold);
     }
-    handbacks =
-        Stream.of(context.venue().logins(), context.venue().dropCopyLogins())
-            .map(logins -> new Handback(site, logins, orderSlots))
-            .toList();
+    orderHandback = new Handback(site, context.venue().logins(), orderSlots);
+    copyHandback = new Handback(site, context.venue().dropCopyLogins(), orderSlots);
     dataRoutes =
         context.venue().dataLogins().stream()
             .map(name -> new Route(context, name, site, new Heartbeats(context.venue())))
@@ -128,6 +126,11 @@ public final class LoginHolder {
       offerAtNs = nowNs + 2 * MOVE_GAP_NS;
       nextToLeave = 0;
     }
+    boolean available = isAvailable(site.other(), state);
+    boolean inMaintenance = dialling.inMaintenance.contains(site);
+    orderHandback.poll(state, available && !inMaintenance, nowNs);
+    copyHandback.poll(state, available && !inMaintenance, nowNs);
+    dialling.hasItsShare = orderHandback.hasItsShare();
     boolean maySeize = otherIsDown && state.version() >= Input.Seize.SINCE;
     boolean seizes = maySeize && context.venue().session().failover().evicts();
     dataSlot.poll(
@@ -145,13 +148,8 @@ public final class LoginHolder {
     for (DropCopy copy : dropCopies) {
       copy.poll(state, nowNs);
     }
-    boolean available = isAvailable(site.other(), state);
-    boolean inMaintenance = dialling.inMaintenance.contains(site);
     if (available && inMaintenance) {
       giveUp(state, nowNs);
-    }
-    for (Handback handback : handbacks) {
-      handback.poll(state, available && !inMaintenance, nowNs);
     }
   }
 

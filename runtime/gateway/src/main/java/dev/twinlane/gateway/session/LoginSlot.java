@@ -61,6 +61,7 @@ final class LoginSlot {
   private long takenNs;
   private long servedNs;
   private boolean otherHeldLast;
+  private boolean restarted;
   private boolean yielded;
   private long retryAtNs;
   private long dialAheadAtNs;
@@ -81,6 +82,11 @@ final class LoginSlot {
     private final Site site;
     List<Site> inMaintenance = List.of();
     long unreachableUntilNs;
+
+    /**
+     * Whether this site holds its share of the order logins. A restart then moves a further one.
+     */
+    boolean hasItsShare;
 
     Dialling(SiteContext context, Site site) {
       venue = context.venue();
@@ -119,7 +125,10 @@ final class LoginSlot {
       timeouts = 0;
       retryNs = RETRY_NS;
     }
-    retryNs = isOnOffer(holding) ? SETTLE_NS : retryNs;
+    boolean wasRestarted = restarted;
+    restarted = holding.isFree() && holding.problem().equals(Holding.RESTARTED);
+    retryNs =
+        isOnOffer(holding) || (restarted && !wasRestarted && otherHeldLast) ? SETTLE_NS : retryNs;
     budget.watch(holding, nowNs);
     if (silenced != null) {
       hangUpIfOver(silenced, holding, wanted);
@@ -199,7 +208,10 @@ final class LoginSlot {
       return nowNs - servedNs >= LAST_RESORT_NS;
     }
     // A site that has just lost the login needs no head start.
-    return site == home || otherHeldLast || isHurrying() || nowNs - takenNs >= HEAD_START_NS;
+    return (site == home && !(restarted && dialling.hasItsShare))
+        || otherHeldLast
+        || isHurrying()
+        || nowNs - takenNs >= HEAD_START_NS;
   }
 
   /** Returns whether it makes its first few attempts at a login that the other site gave up. */

@@ -48,7 +48,7 @@ public sealed interface Input {
                           isAtLeast5 && one.dataLogins().isEmpty(),
                           isAtLeast5 && one.session().failover().crossCancel(),
                           isAtLeast5 ? one.dropCopyLogins() : List.of(),
- isAtLeast5 && one.session().failover().evicts()))
+                          isAtLeast5 && one.session().failover().evicts()))
               .toList());
     }
 
@@ -64,7 +64,8 @@ public sealed interface Input {
         int rate,
         @Since(8) boolean borrowsPrices,
         @Since(8) boolean crossCancel,
-        @Since(8) List<String> dropCopyLogins, @Since(8) boolean evicts) {
+        @Since(8) List<String> dropCopyLogins,
+        @Since(8) boolean evicts) {
       public Venue(String name, List<String> logins, int rate) {
         this(name, logins, rate, false, false, List.of(), false);
       }

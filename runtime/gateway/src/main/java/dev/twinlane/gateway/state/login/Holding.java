@@ -11,6 +11,8 @@ import java.util.Optional;
  */
 public record Holding(
     String login, Stage stage, Optional<Site> holder, long connection, String problem) {
+  public static final String RESTARTED = "an operator restarted it";
+
   /** The steps of a takeover. The log stores these by position. */
   public enum Stage {
     FREE,

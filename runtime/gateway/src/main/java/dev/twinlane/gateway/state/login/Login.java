@@ -603,7 +603,7 @@ public final class Login {
     restartedNs = timeNs;
     nextIncoming = newIncoming > 0 ? newIncoming : nextIncoming;
     kept = newIncoming > 0 ? kept.map(numbers -> numbers.withIncoming(newIncoming)) : kept;
-    disconnect("an operator restarted it");
+    disconnect(Holding.RESTARTED);
   }
 
   private void countFrom(long outgoing, long incoming) {

@@ -42,7 +42,8 @@ public final class Standing {
       boolean spare,
       long haltedNs,
       boolean isDropCopy,
-      boolean hasDropCopy, boolean isEvictable) {}
+      boolean hasDropCopy,
+      boolean isEvictable) {}
 
   Standing(Login login, Optional<Saved> saved) {
     this.login = login;
@@ -55,7 +56,7 @@ public final class Standing {
           haltedNs = one.haltedNs;
           isDropCopy = one.isDropCopy;
           hasDropCopy = one.hasDropCopy;
- isEvictable = one.isEvictable;
+          isEvictable = one.isEvictable;
         });
   }
 
@@ -63,7 +64,8 @@ public final class Standing {
     return servedNs == 0 && missedNs == 0 && haltedNs == 0 && !hasDropCopy && !isEvictable
         ? Optional.empty()
         : Optional.of(
-            new Saved(servedNs, missedNs, lost, spare, haltedNs, isDropCopy, hasDropCopy, isEvictable));
+            new Saved(
+                servedNs, missedNs, lost, spare, haltedNs, isDropCopy, hasDropCopy, isEvictable));
   }
 
   /** It takes two pulses to find a login lost, since the whole log may have stood still. */

@@ -87,7 +87,10 @@ final class Routes {
           ? choice.loginForNewOrders(track.venue, last, null, urgent)
           : choice.loginForNewOrders(track.venue, null, emitter, urgent);
     }
-    if (last != null && holder == null && !last.isRetired() && last.standing.isSoonBack(state.timeNs())) {
+    if (last != null
+        && holder == null
+        && !last.isRetired()
+        && last.standing.isSoonBack(state.timeNs())) {
       return null; // With orders on two logins, it would wait at each change between them.
     }
     boolean stays = last != null && holder != null && !last.isRetired() && !goesHome(track, last);
