@@ -1,6 +1,7 @@
 package dev.twinlane.feed;
 
 import dev.twinlane.wire.Ticks;
+import dev.twinlane.wire.Words;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
@@ -196,16 +197,18 @@ final class Tape {
     }
     int i = stretchOf(number);
     long place = stretches.get(i).place + number - stretches.get(i).number;
-    long most = Math.min(Ticks.MAX_COUNT, endOf(i) - place);
+    int most = (int) Math.min(Ticks.MAX_COUNT, endOf(i) - place);
     long baseNs = words[at(place)];
     long limitNs = Math.min(beforeNs, baseNs + Ticks.MAX_SPAN_NS + 1);
+    long[] ticks = words;
+    byte[] out = run.byteArray();
     int count = 0;
-    for (; count < most && words[at(place + count)] < limitNs; count++) {
-      int at = at(place + count);
-      run.putLong(Ticks.at(0, count), words[at + 1]);
-      run.putLong(
-          Ticks.at(0, count) + Long.BYTES,
-          Ticks.secondWord(words[at + 2], (int) (words[at] - baseNs), count));
+    for (int at = at(place); count < most && ticks[at] < limitNs; count++) {
+      int to = Ticks.at(0, count);
+      Words.put(out, to, ticks[at + 1]);
+      Words.put(
+          out, to + Long.BYTES, Ticks.secondWord(ticks[at + 2], (int) (ticks[at] - baseNs), count));
+      at = at + WORDS == ticks.length ? 0 : at + WORDS;
     }
     if (count > 0) {
       Ticks.putHeader(run, 0, baseNs, sequence, count);

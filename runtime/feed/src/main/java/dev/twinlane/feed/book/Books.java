@@ -230,8 +230,12 @@ public final class Books {
   }
 
   int symbol(int book) {
-    int tag = ladders.tag(2 * book);
-    return tag != THROUGH_TOP ? tag : tops.get(book).symbol;
+    return symbolOfLadder(2 * book);
+  }
+
+  private int symbolOfLadder(int ladder) {
+    int tag = ladders.tag(ladder);
+    return tag != THROUGH_TOP ? tag : tops.get(ladder / 2).symbol;
   }
 
   public void add(long id, Ladder ladder, long price, long size) {
@@ -245,7 +249,7 @@ public final class Books {
   /** Returns whether the best level has changed. */
   private boolean enter(long id, int ladder, long price, long size) {
     MalformedException.check(price > 0 && size > 0, "an order has no price or no size");
-    if (symbol(ladder / 2) == TickSink.UNLISTED) {
+    if (symbolOfLadder(ladder) == TickSink.UNLISTED) {
       return false;
     }
     if (!orders.add(id, ladder, price, size)) {
@@ -360,7 +364,7 @@ public final class Books {
     if (orders.find(id)) {
       int ladder = orders.ladder();
       long ownPrice = orders.price();
-      trade(symbol(ladder / 2), price == 0 ? ownPrice : price, size);
+      trade(symbolOfLadder(ladder), price == 0 ? ownPrice : price, size);
       reduce(id, size);
       if (unseen != null && price == 0) {
         unseen.prove(ladder, ownPrice);
@@ -416,9 +420,14 @@ public final class Books {
     return levels;
   }
 
-  /** Brings orders and books into the cache. The IDs are in pairs, of an old and a new order. */
-  void fetch(long[] ids, int[] bookNumbers, int events) {
-    fetched = ladders.fetch(bookNumbers, events) + orders.fetch(ids, 2 * events);
+  /**
+   * Brings orders and ladders into the cache.
+   *
+   * @param ids in pairs, of an old and a new order
+   * @param likely for each event, its ladder if it adds an order
+   */
+  void fetch(long[] ids, int[] likely, int events) {
+    fetched = orders.fetch(ids, 2 * events, likely) + ladders.fetch(likely, events);
   }
 
   public int liveOrders() {

@@ -40,14 +40,11 @@ public final class ItchDecoder {
   /** By a symbol's eight bytes, the number of its book. */
   private final Long2LongHashMap bySymbol = new Long2LongHashMap(-1);
 
-  /**
-   * By locate code, the eight bytes of the symbol that last bore it, and that symbol's book. Every
-   * message has a code, so its book can be fetched before its order is found.
-   */
+  /** By locate code, the eight bytes of the symbol that last bore it, and that symbol's book. */
   private final long[] byLocate = new long[2 * LOCATES];
 
   private final long[] expectedIds = new long[2 * Books.MOST_EXPECTED];
-  private final int[] expectedBooks = new int[Books.MOST_EXPECTED];
+  private final int[] expectedLadders = new int[Books.MOST_EXPECTED];
   private int expectedCount;
   private byte[] bytes = new byte[0];
 
@@ -70,16 +67,19 @@ public final class ItchDecoder {
       int event = expectedCount++;
       expectedIds[2 * event] = (long) LONGS.get(packet, offset + 11);
       expectedIds[2 * event + 1] = (long) LONGS.get(packet, offset + newIdAt);
-      expectedBooks[event] = placeOf((int) INTS.get(packet, offset + 1) >>> Short.SIZE);
+      // A message that is longer than a replace has a symbol, and mostly a side.
+      int place = placeOf((int) INTS.get(packet, offset + 1) >>> Short.SIZE);
+      int side = packet[offset + Math.min(19, length - 1)] & 1;
+      expectedLadders[event] = (place + side) & ((REPLACE_BYTES - length) >> 31);
     }
   }
 
   /** Brings what the expected messages need into the cache, all at once. */
   public void fetchExpected() {
     for (int i = 0; i < expectedCount; i++) {
-      expectedBooks[i] = (int) byLocate[expectedBooks[i] + 1];
+      expectedLadders[i] = 2 * (int) byLocate[expectedLadders[i] | 1] + (expectedLadders[i] & 1);
     }
-    books.fetch(expectedIds, expectedBooks, expectedCount);
+    books.fetch(expectedIds, expectedLadders, expectedCount);
     expectedCount = 0;
   }
 

@@ -73,13 +73,12 @@ final class Ladders {
     return words[at(ladder) + 1];
   }
 
-  /** Reads both sides of some books, and returns a sum of no meaning. */
-  long fetch(int[] books, int length) {
-    long[] all = words;
+  /** Reads some ladders' lines, and returns a sum of no meaning. */
+  long fetch(int[] ladders, int length) {
+    long[] lines = words;
     long sum = 0;
     for (int i = 0; i < length; i++) {
-      int at = Math.min(at(2 * books[i]), all.length - 2 * WIDTH);
-      sum += all[at] + all[at + WIDTH];
+      sum += lines[at(ladders[i])];
     }
     return sum;
   }

@@ -63,8 +63,9 @@ final class LiveOrders {
    * so that its cache misses overlap.
    *
    * @param ids in pairs: one to be found, and one to be added
+   * @param ladders has, for each pair, a ladder or 0. It gets that of an order that is found early
    */
-  long fetch(long[] ids, int length) {
+  long fetch(long[] ids, int length, int[] ladders) {
     long[] slots = ring;
     long sum = 0;
     for (int i = 0; i < length; i++) {
@@ -76,8 +77,11 @@ final class LiveOrders {
     int olds = 0;
     for (int i = 0; i < length; i += 2) {
       long id = ids[i];
+      int slot = ringSlot(id);
+      int absent = oneUnlessZero(id ^ slots[slot]);
+      ladders[i / 2] = (ladders[i / 2] & -absent) | (ladderIn(slots[slot + TERMS]) & (absent - 1));
       old[olds] = id;
-      olds += oneUnlessZero((id ^ slots[ringSlot(id)]) & ((id - highestInTables - 1) >> 63));
+      olds += absent & (int) ((id - highestInTables - 1) >>> 63);
       int taken = ringSlot(ids[i + 1]);
       old[olds] = slots[taken];
       olds += oneUnlessZero((ids[i + 1] ^ slots[taken]) & (-slots[taken + SIZE] >> 63));
