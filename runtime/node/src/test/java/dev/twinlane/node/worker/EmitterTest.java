@@ -236,8 +236,8 @@ class EmitterTest {
   void burstWaitsInTheOutboxUntilTheGatewayHasReadOn() {
     int burst = 5000;
     var limits =
-        new Deployment.Limits(60_000_000_000L, 1, 2 * burst, 2 * burst, 2 * burst)
-            .with(Guards.DEFAULTS.withRates(2 * burst, 1));
+        new Deployment.Limits(60_000_000_000L, 1, 2L * burst, 2 * burst, 2 * burst)
+            .with(Guards.DEFAULTS.withRates(2L * burst, 1));
     WorkerRig atAGateway = new WorkerRig(WorkerRig.TOPOLOGY.withGateway(), limits);
     long epoch = atAGateway.grant();
     for (int i = 1; i < burst; i++) {
