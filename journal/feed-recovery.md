@@ -21,7 +21,7 @@ The taker enters each part as it comes, into books beside its own. Its packets w
 The handler speaks GLIMPSE 5.0 over SoupBinTCP. Only the first pages of Nasdaq's specification could be read. The end of a snapshot (`G`, and the next message's number in 20 characters) follows two independent public descriptions. No real server was tried.
 
 **When.** A snapshot costs strategies a gap, so it is the last resort. A handler asks for one if its books are partial, if its waiting packets fill 192 MB, or if it has been behind for 1.5 s. It never asks while the other site's books are whole and current.
-Time in a pause of the process does not count. If the server fails, the handler goes on with partial books as before, and asks again after 0.25 s, doubling up to 8 s.
+Time in a pause of the process does not count, nor does time in which it gains ground fast. If the server fails, the handler goes on with partial books as before, and asks again after 0.25 s, doubling up to 8 s.
 
 **The numbers after it.** Two sites seldom get the same snapshot.
 
@@ -50,3 +50,6 @@ In seed 352, partial books miss the trade of an order from 108 ms after the gap,
 The lab ran 8,000 symbols, a million resting orders and 40 strategies through FIX, on 11 crowded cores. The rate went from 0.5 to 7 million messages a second for 10 s, which was over twice what a handler took there.
 In that one run, each handler took a snapshot about once a second, and orders flowed again within 2 s of the overload's end. All promises but P9 held, which broke since 1,495 intents expired in a run with no fault.
 At that rate, reading the sockets took nearly all of the thread, so the books hardly moved between two snapshots.
+
+In another run, at a million messages a second, South's log node was killed, and later both. Every promise held. South had North's books 2.3 s after its handler started. After the death of both, the handlers had snapshots in 2.7 and 4.5 s.
+But South took North's books once or twice too often. A copy took 2 s with cold code, and South gave up after 1 s of catching up from there. A slower handler might have done so for good, so gaining ground now counts.

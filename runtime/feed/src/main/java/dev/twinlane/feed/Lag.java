@@ -9,6 +9,9 @@ final class Lag {
 
   private static final long SAMPLE_NS = 500_000_000;
 
+  /** A handler that makes up one part in so many between two samples needs under 3 s for all. */
+  private static final int GAINING_PARTS = 6;
+
   private final MoldReceiver receiver;
 
   /** Since {@link #sinceNs} it has known of the messages below this. */
@@ -19,6 +22,7 @@ final class Lag {
   private long triedNs;
   private long sampleAtNs;
   private int beginning;
+  private long sampledMissing;
   private long newerSample;
   private long olderSample;
 
@@ -42,6 +46,9 @@ final class Lag {
     }
     if (nowNs >= sampleAtNs) {
       sampleAtNs = nowNs + SAMPLE_NS;
+      boolean gains = receiver.missing() <= sampledMissing - sampledMissing / GAINING_PARTS - 1;
+      triedNs = gains ? 0 : triedNs;
+      sampledMissing = receiver.missing();
       olderSample = newerSample;
       newerSample = published;
     }
@@ -52,7 +59,7 @@ final class Lag {
     return owed == 0 ? 0 : nowNs - sinceNs;
   }
 
-  /** Returns for how much of that time it has been trying to catch up. */
+  /** Returns for how much of that time it has been trying to catch up, with little success. */
   long triedNs() {
     return triedNs;
   }

@@ -482,7 +482,22 @@ public final class Books {
 
   /** Takes all the whole records of a copy that a buffer has. */
   public void restoreOrders(ByteBuffer in) {
+    long[] ids = new long[2 * MOST_EXPECTED];
+    int[] likely = new int[MOST_EXPECTED];
     while (in.remaining() >= LiveOrders.SAVED_BYTES) {
+      int records = Math.min(MOST_EXPECTED, in.remaining() / LiveOrders.SAVED_BYTES);
+      for (int i = 0, at = in.position(); i < records; i++, at += LiveOrders.SAVED_BYTES) {
+        ids[2 * i] = in.getLong(at);
+        ids[2 * i + 1] = in.getLong(at);
+        likely[i] = Math.max(0, in.getInt(at + Long.BYTES));
+      }
+      fetch(ids, likely, records);
+      restore(in, records);
+    }
+  }
+
+  private void restore(ByteBuffer in, int records) {
+    for (int i = 0; i < records; i++) {
       long id = in.getLong();
       int ladder = in.getInt();
       long price = Integer.toUnsignedLong(in.getInt());
