@@ -131,7 +131,7 @@ public final class Feed {
   }
 
   private Hours hours(int venue) {
-    return hours.getOrDefault(venue, Hours.NONE);
+    return hours.isEmpty() ? Hours.NONE : hours.getOrDefault(venue, Hours.NONE);
   }
 
   /** Returns whether the market is open, or a venue's session goes on between two days. */

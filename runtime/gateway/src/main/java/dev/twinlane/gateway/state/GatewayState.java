@@ -24,7 +24,6 @@ import dev.twinlane.io.Site;
 import dev.twinlane.io.Versions;
 import dev.twinlane.wire.SymbolTable;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -41,6 +40,7 @@ public final class GatewayState {
   private final Effects effects;
   private final Tenure[] tenures;
   private final TreeMap<String, Login> logins = new TreeMap<>();
+  private List<Login> loginsInOrder = List.of();
   private final List<String> venues = new ArrayList<>();
   private final List<List<Login>> loginsByVenue = new ArrayList<>();
   private final Feed feed;
@@ -216,8 +216,8 @@ public final class GatewayState {
     return timeNs - tenure(site).heardNs();
   }
 
-  public Collection<Login> logins() {
-    return logins.values();
+  public List<Login> logins() {
+    return loginsInOrder;
   }
 
   /** Returns the venues' names, by number. */
@@ -230,6 +230,7 @@ public final class GatewayState {
   }
 
   private void sortLogins() {
+    loginsInOrder = List.copyOf(logins.values());
     loginsByVenue.clear();
     venues.forEach(name -> loginsByVenue.add(new ArrayList<>()));
     logins.values().forEach(login -> loginsByVenue.get(login.venue()).add(login));
