@@ -1,5 +1,6 @@
 package dev.twinlane.bench.lane;
 
+import java.util.Set;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.engine.sandbox.StrategyCode;
@@ -31,14 +32,20 @@ import java.util.Random;
  * on one core.
  *
  * <p>The arguments are the examples' jar, a {@link Mix}, the microseconds of a frame, "emitter" or
- * "standby", and the core. It prints the replicas' hash once it is warm. For each line that it then
+ * "standby", and the core. Once it is warm, it prints what a delivery cost in the first 0.1 s and
+ * the next second, and the replicas' hash. For each line that it then
  * reads, it prints the processor time of a delivery.
  */
 final class LaneBenchmark implements Replay.Owner, WorkerHooks {
   private static final int PASS_NS = 20_000_000;
-  private static final int WARM_PASSES = 250;
+  private static final int COLD_PASSES = 5;
+  private static final int WARM_PASSES = 200;
   private static final int TIMED_PASSES = 2;
-  private static final long JOINING_NS = 300_000_000;
+  private static final long JOINING_NS = 1_000_000_000;
+
+  /** Which strategies of a class warm it, as in a worker. */
+  private static final Set<Integer> WARMED_AT = Set.of(1, 6, 9, 12);
+
 
   private final int frameNs;
   private final MadeUpLog log;
@@ -56,7 +63,7 @@ final class LaneBenchmark implements Replay.Owner, WorkerHooks {
     replay = new Replay(host, () -> "log", Settings.DEFAULTS, this, this);
     for (Mix.Group group : mix.groups) {
       for (int nth = 0; nth < group.count(); nth++) {
-        start(code, deployment(mix, group, nth), nth == 0, emits);
+        start(code, deployment(mix, group, nth), WARMED_AT.contains(nth + 1), emits);
       }
     }
     log.prepare(mix, wanted, random);
@@ -159,11 +166,13 @@ final class LaneBenchmark implements Replay.Owner, WorkerHooks {
             Mix.valueOf(args[1].toUpperCase(Locale.ROOT)),
             Integer.parseInt(args[2]) * 1000,
             args[3].equals("emitter"));
-    double coldNs = lane.run(TIMED_PASSES);
+    double coldNs = lane.run(COLD_PASSES);
+    double coolNs = lane.run(10 * COLD_PASSES);
     lane.run(WARM_PASSES);
     System.out.printf(
-        "cold %.0f ns, hash %016x, %d faulted%n",
+        "first %.0f and then %.0f ns, hash %016x, %d faulted%n",
         coldNs,
+        coolNs,
         lane.checkpointHashes,
         lane.replicas.stream().filter(replica -> !replica.fault().isEmpty()).count());
     BitSet core = new BitSet();
