@@ -9,7 +9,7 @@ good: no cancel left, and even `retire` never ended.
 
 | Check | Sees |
 |---|---|
-| A 64-bit sum for each line of 64 bytes, verified at every access | Any change to one word. Changes to several could cancel, by rare chance. |
+| A 64-bit sum for each line of 64 bytes, verified at every access, or [for a small array](../cheap-deliveries.md) before anything leaves | Any change to one word. Changes to several could cancel, by rare chance. |
 | A callback that saves an intent is undone and run again | A flip in a register or on the heap that strikes one run, as in the order being built |
 | A checksum from a second read of the outbox, verified by the venue | An order that changes on its way |
 

@@ -160,16 +160,12 @@ public final class RecordRouter {
     long firstPosition = Records.position(records, record);
     long baseTimeNs = Ticks.baseTimeNs(records, run);
     int next = 0;
-    while (next < count && firstPosition + indexOf(records, run, next) <= position) {
-      next++;
-    }
     while (next < count && dealt < limit) {
       int copied = Math.min(TICKS_AT_ONCE, count - next);
       copy(records, Ticks.at(run, next), copied * Ticks.TICK_BYTES);
       next += dealCopied(copied, limit, firstPosition, baseTimeNs);
-      position = firstPosition + indexOf(records, run, next - 1);
     }
-    return next == count;
+    return next >= count;
   }
 
   /** Words in an array are read in fewer instructions than those of a buffer. */
@@ -179,17 +175,17 @@ public final class RecordRouter {
         records.byteArray(), records.addressOffset() + from, ticks, FIRST_WORD_AT, bytes);
   }
 
-  private static int indexOf(DirectBuffer records, int run, int tick) {
-    return Ticks.index(records.getLong(Ticks.at(run, tick) + Long.BYTES));
-  }
-
   /** Deals some of the {@link #ticks}, and returns how many. */
   private int dealCopied(int copied, long limit, long firstPosition, long baseTimeNs) {
     int wanted = (int) Math.min(LISTED_AT_ONCE, limit - dealt);
     int count = 0;
     int tick = 0;
     for (; tick < copied && count < wanted; tick++) {
-      count = list(2 * tick, Ticks.symbol(ticks[2 * tick]), count);
+      long at = firstPosition + Ticks.index(ticks[2 * tick + 1]);
+      if (at > position) {
+        position = at;
+        count = list(2 * tick, Ticks.symbol(ticks[2 * tick]), count);
+      }
     }
     dealt += count;
     for (int i = 0; (i = dealListed(i, count, firstPosition, baseTimeNs)) < count; ) {

@@ -1,5 +1,7 @@
 package dev.twinlane.engine;
 
+import dev.twinlane.wire.Records;
+import dev.twinlane.wire.Ticks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.api.Context;
@@ -142,6 +144,29 @@ class TickLoopTest implements Replayer.Listener {
     reader.replay(Integer.MAX_VALUE, prefetcher);
 
     assertThat(reader.size()).isEqualTo(2);
+  }
+
+  @Test
+  void aTickThatRepeatsAPositionIsSkipped() {
+    ticks(1000, 1000, 1000, 1000);
+    UnsafeBuffer run = new UnsafeBuffer(log.records.get(log.records.size() - 1));
+    int second = Ticks.at(Records.body(0), 2) + Long.BYTES;
+    run.putLong(second, Ticks.withIndex(run.getLong(second), 0));
+
+    replayAll();
+
+    assertThat(reader.deliveries()).isEqualTo(3);
+  }
+
+  @Test
+  void aReplicaThatAChangeHasStoppedGetsNoTicks() {
+    ticks(1000, 1000);
+    log.entry(new Entry.Change(Entry.Change.Action.REVISE, replica.deployment(), 1, ""));
+    ticks(1000, 1000);
+
+    replayAll();
+
+    assertThat(reader.deliveries()).isEqualTo(2);
   }
 
   /** Flips a bit of a word that the strategy reads only for an order, once reads go unchecked. */
