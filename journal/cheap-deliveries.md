@@ -1,7 +1,7 @@
 # Cheap deliveries
 
 **Problem.** One lane alone took 158 ns to deliver a tick, against 56 for the same logic written by hand with a hash, an undo log and a light line sum. With 500 thin strategies a lane, as in `headroom.toml`, it took 586.
-The aim was 90 ns. **It is missed:** a delivery now costs about three quarters of what it did, and a thin standby's about half. No hash and no stored format changed.
+The aim was 90 ns. **It is missed:** an emitter's delivery now costs about three quarters of what it did, which is about 120 ns on that scale. A standby's costs 0.7, and a thin standby's about half. No hash and no stored format changed.
 
 ## Method
 
@@ -11,7 +11,14 @@ It prints the sum of all hashes at checkpoints. That sum was the same for every 
 The machine, an AMD EPYC of family 25, ran other builds and clusters throughout. So the old build took from 136 to 272 ns on the reference mix, and only ratios mean anything. Two copies of one build agreed within 1% in one run, but one build's ratio
 moved by up to 5 points between runs. The mix `uneven` was used for no decision about deliveries.
 
-@RESULTS@
+| The ratio to `54e8b31e`, in the last run | An emitter | A standby | The old build's emitter in that run, ns |
+|---|---|---|---|
+| `open.toml`'s mix | 0.81 (0.76 to 0.80 in earlier runs) | 0.70 | 212 |
+| `headroom.toml`'s | 0.92, and 0.80 in another | 0.53 | 785 |
+| `next-size.toml`'s | 0.74 | 0.68 | 220 |
+| `uneven` | 0.77 | 0.69 | 247 |
+
+A standby's hashes differ from the old build's there, since the benchmark answers an intent when it is replayed, and so makes another log.
 
 ## Each change
 
@@ -47,6 +54,7 @@ A quiet lane therefore hardly waits. Replicas with costly entries do not gather:
 - **I blamed the checks for null and for classes,** which that setting leaves in the code. Allowing the usual recompiling gained 9% over the second version, and 2% over the last. It was not taken, as it costs the first second of an open.
 - **No gain from** uncompressed references (7% worse), unshifted ones, the usual or smaller limits on inlining, guesses of types, or inlining the method between two ticks.
 - **The first list of a turn's objects made thin strategies 15% slower.** Reaching the list itself took four waits in a row, and nothing overlapped between replicas. Two loops over the whole batch, first for the lists and then for their objects, mended that.
+- **Fetching a thin replica's rows of prices and state in the same list as its hints** should have saved three waits a turn. It was 15% slower in two JVMs, and 4% on `next-size.toml`'s mix. I did not find out why.
 - **Profiling in the compiler's tier only** (`-XX:-ProfileInterpreter`), which helps log nodes, did not change what a worker compiles after the open.
 
 ## What limits it now

@@ -182,7 +182,9 @@ public final class BacklogReader {
     int end = start + most * Backlog.ENTRY_WORDS;
     int at = start;
     while (at < end && !cursor.interrupted) {
-      if (Backlog.isTick(words, at) && runner.awaits(cursor, words[at]) && runner.takesTicksPlainly()) {
+      if (Backlog.isTick(words, at)
+          && runner.awaits(cursor, words[at])
+          && runner.takesTicksPlainly()) {
         int next = runner.loop.deliver(runner, words, at, end);
         deliveries += (next - at) / Backlog.ENTRY_WORDS;
         at = next;

@@ -1,7 +1,5 @@
 package dev.twinlane.engine;
 
-import dev.twinlane.wire.Records;
-import dev.twinlane.wire.Ticks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.api.Context;
@@ -16,6 +14,8 @@ import dev.twinlane.state.Lines;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Records;
+import dev.twinlane.wire.Ticks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -42,7 +42,10 @@ class TickLoopTest implements Replayer.Listener {
 
     @Override
     public void prefetch(Tick tick, Prefetch prefetch) {
-      state.set(1, 99);
+      // Undoing a write checks its line, which would find a flip ahead of the order.
+      if (tick.price() != ORDERS_AT) {
+        state.set(1, 99);
+      }
       prefetch.word(state, tick.price() - 1000);
     }
 

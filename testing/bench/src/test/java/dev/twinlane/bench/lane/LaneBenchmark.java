@@ -1,6 +1,5 @@
 package dev.twinlane.bench.lane;
 
-import java.util.Set;
 import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.artifact.Artifacts;
 import dev.twinlane.engine.sandbox.StrategyCode;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 
 /**
  * Times the deliveries of one lane, orders and checkpoints included, on the real replay with no
@@ -33,8 +33,8 @@ import java.util.Random;
  *
  * <p>The arguments are the examples' jar, a {@link Mix}, the microseconds of a frame, "emitter" or
  * "standby", and the core. Once it is warm, it prints what a delivery cost in the first 0.1 s and
- * the next second, and the replicas' hash. For each line that it then
- * reads, it prints the processor time of a delivery.
+ * the next second, and the replicas' hash. For each line that it then reads, it prints the
+ * processor time of a delivery.
  */
 final class LaneBenchmark implements Replay.Owner, WorkerHooks {
   private static final int PASS_NS = 20_000_000;
@@ -45,7 +45,6 @@ final class LaneBenchmark implements Replay.Owner, WorkerHooks {
 
   /** Which strategies of a class warm it, as in a worker. */
   private static final Set<Integer> WARMED_AT = Set.of(1, 6, 9, 12);
-
 
   private final int frameNs;
   private final MadeUpLog log;
