@@ -60,7 +60,7 @@ final class SharedMemory {
   /** Makes the listener's end, if the system allows. A link works without. */
   static Optional<SharedMemory> create(int dialersPort) {
     long token = ThreadLocalRandom.current().nextLong();
-    int descriptor = Platform.isLinux() ? Linux.memfd_create(name(token), CLOSE_ON_EXEC) : -1;
+    int descriptor = newDescriptor(name(token));
     if (descriptor < 0) {
       return Optional.empty();
     }
@@ -82,6 +82,14 @@ final class SharedMemory {
     BufferUtil.free(mapped);
     if (ownDescriptor != NO_DESCRIPTOR) {
       Linux.close(ownDescriptor);
+    }
+  }
+
+  private static int newDescriptor(String name) {
+    try {
+      return Linux.memfd_create(name, CLOSE_ON_EXEC);
+    } catch (LinkageError olderLibraryOrNotLinux) {
+      return NO_DESCRIPTOR;
     }
   }
 
