@@ -36,6 +36,13 @@ class SlowSweepTest {
     assertHolds(seed, Sim.Venue.EXCHANGE, words);
   }
 
+  /** The market closes within 30 s of the deployment, so moves are then held against no site. */
+  @Test
+  void erraticWorkerGetsItsRightsBackOnceAfterTheClose() {
+    assertThat(suffer(Sim.Venue.EXCHANGE, "process north.worker1 hiccup 12ms").moves())
+        .isLessThanOrEqualTo(8);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "2, disk north.log steady 200ms",
@@ -65,13 +72,17 @@ class SlowSweepTest {
   }
 
   private static int expiredAtAFixVenue(String name) {
-    TimedTrial trial = new TimedTrial(2, Sim.Venue.FIX, null);
+    return suffer(Sim.Venue.FIX, name).expired();
+  }
+
+  private static TimedTrial.Figures suffer(Sim.Venue venue, String name) {
+    TimedTrial trial = new TimedTrial(2, venue, null);
     Ailment ailment =
         trial.ailments(Site.NORTH).stream()
             .filter(one -> one.name().equals(name))
             .findAny()
             .orElseThrow();
-    return trial.suffer(ailment).expired();
+    return trial.suffer(ailment);
   }
 
   private static void assertHolds(long seed, Sim.Venue venue, String words) {

@@ -114,7 +114,10 @@ public final class Judge {
   public void onHeld(boolean isAtHome, boolean ordered, long nowNs) {
     if (held && isAtHome != atHome) {
       Place left = holder();
-      if (!ordered) {
+      if (ordered) {
+        // Nothing else would keep the job from leaving again at once, and returning.
+        rival().earlierLoss = 0;
+      } else {
         trouble(left, nowNs);
         left.troubleNs = Math.max(left.troubleNs, keptFigureNs);
       }
