@@ -103,3 +103,29 @@ A later series at `de957c56` was to show what groups and one reader cost the ope
 | CPU seconds withheld | 594; 847; 589; 515 | 823; 873; 867; 541 |
 | Intents expired, of about 37,900 | 1,229; 14,230; 428; 4 | 16,271; 139; 4,021; 0 |
 | p50, ms | 24, 377, 46, 34 | 455, 48, 103, 22 |
+
+## The wait that seemed to grow from 65 to 89 ms
+
+**It had not grown.** In turn on one noisy host, `98c6137b` waited 84, 88 and 89 ms, and `54e8b31e` 87, 101 and 93. The simulator gave `cfd86d8e` and `54e8b31e` the same 44 to 53 ms. The wait depends on the state that the fault meets, and on the host.
+
+I then had every process note its grants, fences, long rounds and long jobs in three runs. The lab records the fault up to 20 ms after it has cut the links, so earlier tables show fences that much too early. Two causes were in the rules, and the simulator shows both:
+
+| `sim --slow` | Cause | Before, ms | After |
+|---|---|---|---|
+| `outage of all emitters`, 6 seeds | A lane lost its leader and its emitters together, as after any earlier move. The new leader waited a whole lease from its election. | 80 to 87 | 45 to 53 |
+| `outage after a hiccup`, 12 seeds | A twin had lately stalled, so the holder was given as long. That ended only with the witness's word that the site was down, 10 ms after the lease. | 43 to 62; mean 55 | 42 to 53; mean 46 |
+
+- A lease is confirmed behind an entry, and the next leader has that entry. So it may count every lease from when it got the last one, as it already did for long leases. `lease.pml` holds with that (8.9 and 20.3 million states). It does so only while the other site seems down, so that a holder still has time to find a new leader after a restart.
+- A site now seems down once it has been silent for half the timeout, and the witness's heartbeats show it to be overdue. No message or timer was added.
+
+**The rest was waiting for a core.** The lab's witness and standbys share about ten cores with all compilers, and with the kernel that is freeing the killed processes.
+
+| Seen | |
+|---|---|
+| The witness's thread | Off its core for 7 ms, and its disk jobs took 4 to 9 ms. A vote took 18 to 29 ms on a round trip of 10. |
+| A standby's turn on a thread of nice 10 | 20 to 191 ms, in the two runs with the most time withheld. Those standbys were 400 ms behind. |
+| From a grant's arrival to the last fence, in the quietest run | 5 to 20 ms |
+
+Short scheduler slices do not cure that. Beside three to six busy threads on three cores, a small job's p99 fell by about half, but a job of 1.5 ms was 2.9 ms late at the median, where it had been 0.06.
+
+**The floor is near 60 ms.** The last of four leases ends about 39 ms after the death. The grant's commit takes 12, the fence 2, and the oldest tick is 3 ms older than the death. Logging the grant early would overlap that commit, but the other lane needs 57 to 62 ms anyway.

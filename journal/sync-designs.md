@@ -78,3 +78,39 @@ The price is up to 2 GB of disk a lane, which the stock gives back when the disk
 Two things made such a disk worse than it had to be. A write took at most 1 MB, so syncs of 100 ms carried 10 MB/s of a lane's 26. Now a write that is
 behind takes up to 16 MB. And the zeros wanted 400 operations a second at the peak. Now they rest twenty times as long as they took, once two pieces in a row have taken over 10 ms. Both follow from
 the arithmetic. Only the first has a test, in simulated time.
+
+## Fewer syncs, and a quicker writer
+
+None of these was kept. The runs are the two of [frames-through-shared-memory.md](frames-through-shared-memory.md), in µs.
+
+| Variant | p50 | Median of the seconds' p99 | To the leader | The sync | The other copy |
+|---|---|---|---|---|---|
+| A batch whenever the leader's sync ends | 3,148; 3,194 | 4,665; 4,370 | 808; 822 | 386; 415 | 54; 60 |
+| At least 400 µs between batches | 3,164; 3,194 | 4,460; 4,965 | 847; 841 | 337; 363 | 74; 67 |
+| At least 550 µs | 3,236; 3,227 | 4,708; 5,218 | 893; 890 | 310; 317 | 79; 73 |
+| The lane yields its core as soon as it has handed a write over | 3,241; 3,304 | 4,684; 4,777 | 833; 847 | 401; 437 | 74; 76 |
+
+Pacing shortens the sync by as much as it lengthens the wait for a batch. It should save some CPU, which was not measured.
+
+**Wrong guess.** I thought that the writer starves while its lane is busy. A model in C had a spinning lane that is 40% busy, with bursts, and its writer on one core. Linux lets the writer in at once, so nothing helped:
+
+| A lone log's sync, three runs with different lanes | p50 | p99 |
+|---|---|---|
+| As it is | 176, 154, 227 | 720, 421, 1,346 |
+| The lane yields after every round | 181, 165, 234 | 660, 450, 1,808 |
+| The writer has a short scheduler slice | 188, 162, 227 | 777, 458, 1,597 |
+| No writer: `io_submit` with `RWF_DSYNC` | 237, 151, 224 | 4,416, 3,998, 3,984 |
+
+The asynchronous write ends in a kernel thread, which probably waits behind the spinning lane.
+
+A second model had four logs on the disk of a busy machine, so only its medians count. Times run from arrival until durable, in two runs:
+
+| Design | p50 |
+|---|---|
+| As it is | 641, 580 |
+| `O_DSYNC` | 483, 556 |
+| One thread writes a node's two files, and flushes the device once | 537, 731 |
+| All logs start their writes on a common grid of 250 µs | 589, 747 |
+| One file for each node | 339, 462 |
+
+One flush for two files gains nothing sure, and would rest on how ext4 works. **One file for each node is still the only design that clearly wins,** by 120 to 300 µs at the median. It is still not built, for the reasons above. A lone sync takes about 160 µs on this disk, and one of four about 300, since a flush waits for the flush before it. That queue is what limits the median now.
