@@ -29,4 +29,4 @@ The leader logs a gap for what it leaves out. From cluster version 5 a lane's su
 **Test.** `SequencerTest.ticksThatAHandlerServedPastTheCloseAreNotLoggedAgain`, with a new leader after each step. A whole simulated cluster did not show the bug at any of 67 moments of a crash, so `ItchClusterTest` covers only the common case.
 
 **What it upset.** At first every lane's summary kept the last tick. Those few bytes changed the run of `LastStartScriptsTest.archiveThatFillsLaterKeepsWhatItHasTaken` at seed 1, whose log nodes then filled their disks for good. Only a handler's ticks are kept now, and the test passes at seeds 1 to 20.
-That hides a weakness and does not cure it. In the trace, the returning workers bring about a thousand entries within 0.4 s. On that test's disk of 768 KB, only about 12 KB lie between the level at which a lane rests and the one at which it stores nothing. Both sites passed the second while a worker's old snapshot still held the log. Why the burst overshoots was not found; reports that already have credit are a guess. Commit `70dd2f32` shows it.
+That hides a weakness and does not cure it. In the trace, the returning workers bring about a thousand entries within 0.4 s. On that test's disk of 768 KB, only about 12 KB lie between the level at which a lane rests and the one at which it stores nothing. Both sites passed the second while a worker's old snapshot still held the log. Commit `70dd2f32` shows it, and [the cause](a-long-replay-used-up-the-reserve.md) was found later.
