@@ -50,6 +50,9 @@ final class FeedsCluster {
   /** A node that no story stops or cuts off. */
   static final String SOURCES = "sources";
 
+  /** Each handler takes as much memory as a real one, so these clusters run one at a time. */
+  static final String HEAP = "the heap of feed handlers";
+
   private static final int LANES = 2;
   private static final int VENUES = 2;
   private static final int SYMBOLS_A_VENUE = 6;
@@ -210,6 +213,7 @@ final class FeedsCluster {
 
   /** It dies with its process. */
   private RecentFeed recent(String node) {
+    recent.remove(node + " " + (world.node(node).lives() - 1));
     return recent.computeIfAbsent(
         node + " " + world.node(node).lives(), any -> new RecentFeed(topology.settings()));
   }

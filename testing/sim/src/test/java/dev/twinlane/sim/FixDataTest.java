@@ -1,5 +1,6 @@
 package dev.twinlane.sim;
 
+import org.junit.jupiter.api.parallel.ResourceLock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.gateway.GatewayControl;
@@ -7,6 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What strategies hear of FIX market data that handlers read. */
+@ResourceLock(FeedsCluster.HEAP)
 class FixDataTest {
   private static FeedsCluster trading(FeedsCluster.Kind... kinds) {
     FeedsCluster cluster = new FeedsCluster(1, 1, List.of(kinds));

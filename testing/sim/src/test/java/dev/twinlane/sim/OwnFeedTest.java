@@ -1,5 +1,6 @@
 package dev.twinlane.sim;
 
+import org.junit.jupiter.api.parallel.ResourceLock;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** What strategies hear of a feed that a firm's own adapter decodes. */
+@ResourceLock(FeedsCluster.HEAP)
 class OwnFeedTest {
   private static FeedsCluster trading(TextVendor.Way way) {
     FeedsCluster cluster = new FeedsCluster(1, 1, List.of(way));

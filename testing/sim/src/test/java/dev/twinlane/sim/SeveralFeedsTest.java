@@ -1,5 +1,6 @@
 package dev.twinlane.sim;
 
+import org.junit.jupiter.api.parallel.ResourceLock;
 import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static dev.twinlane.fakes.World.SECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** What strategies hear of several feeds, through handlers, lanes, the witness and workers. */
+@ResourceLock(FeedsCluster.HEAP)
 class SeveralFeedsTest {
   private static final List<FeedsCluster.Kind> THREE = Collections.nCopies(3, FeedsCluster.ITCH);
 

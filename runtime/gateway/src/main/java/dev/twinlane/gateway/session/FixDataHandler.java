@@ -201,9 +201,13 @@ public final class FixDataHandler implements Agent, LinkHandler {
     }
   }
 
-  /** The gateway's status tells of the logins. */
+  /** The gateway's status says what is wrong with a login that is not logged on. */
   public FeedControl.Status status() {
-    return recorder.status(name, messages, List.of());
+    List<FeedControl.Line> lines =
+        socket != null && socket.loggedOn
+            ? List.of(new FeedControl.Line(socket.login.name(), true, messages, ""))
+            : List.of();
+    return recorder.status(name, messages, lines);
   }
 
   private final class Socket implements ByteStream.Handler, DataSession.Owner, FixReader.Listener {
