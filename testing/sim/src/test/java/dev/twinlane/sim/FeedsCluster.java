@@ -116,7 +116,10 @@ final class FeedsCluster {
       List<Kind> kinds,
       BiFunction<Topology, Integer, Integer> logNodeOfFeed) {
     world = new World(seed);
-    Settings settings = Settings.DEFAULTS.withFailureTimeoutMs(40);
+    Setting setting = Setting.northTrades(1);
+    setting.timeoutMs = 40;
+    setting.witnessQuotaBytes = 64 << 20;
+    Settings settings = setting.plan().topology().settings();
     Topology shape =
         new Topology(7, 1, Topology.crossedLanes(LANES), settings, logNodes).withGateway();
     boolean fixData = kinds.get(0).kind() == NamedFeed.Kind.FIX;

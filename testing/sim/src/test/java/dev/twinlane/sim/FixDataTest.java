@@ -1,11 +1,11 @@
 package dev.twinlane.sim;
 
-import org.junit.jupiter.api.parallel.ResourceLock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.gateway.GatewayControl;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.ResourceLock;
 
 /** What strategies hear of FIX market data that handlers read. */
 @ResourceLock(FeedsCluster.HEAP)
