@@ -108,6 +108,19 @@ class SeizureTest {
   }
 
   @Test
+  void aLoginThatWasJustHandedToTheLostSiteComesBackAtOnce() {
+    Rig rig = rig(EVICTS);
+    rig.node(Site.SOUTH).pause();
+    rig.world.runFor(200 * MS);
+    rig.node(Site.SOUTH).resume();
+    rig.await(() -> rig.login("A").stage() != LoginStage.OPEN);
+    rig.node(Site.SOUTH).crashSilently();
+    rig.world.runFor(150 * MS);
+    assertThat(rig.login("A").stage()).isEqualTo(LoginStage.OPEN);
+    assertThat(rig.login("A").holder()).isEqualTo("north");
+  }
+
+  @Test
   void aSiteThatCannotReachTheVenueSeizesNothing() {
     Rig rig = rig(EVICTS);
     rig.world.network().cut("north.log", Rig.VENUE);

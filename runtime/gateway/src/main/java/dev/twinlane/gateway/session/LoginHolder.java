@@ -47,7 +47,6 @@ public final class LoginHolder {
   private String lastForData = "";
 
   private int dataDials;
-  private boolean otherIsDown;
   private int nextToLeave;
   private long offerAtNs;
   private long offerGapNs = MAINTENANCE_GAP_NS;
@@ -115,7 +114,7 @@ public final class LoginHolder {
 
   /** Says whether neither this site nor the witness has heard the other for a failure timeout. */
   public void setOtherIsDown(boolean value) {
-    otherIsDown = value;
+    dialling.otherIsDown = value;
   }
 
   /** Call it only during a tenure. It needs no deadline, since the pulses come often enough. */
@@ -131,7 +130,7 @@ public final class LoginHolder {
     orderHandback.poll(state, available && !inMaintenance, nowNs);
     copyHandback.poll(state, available && !inMaintenance, nowNs);
     dialling.hasItsShare = orderHandback.hasItsShare();
-    boolean maySeize = otherIsDown && state.version() >= Input.Seize.SINCE;
+    boolean maySeize = dialling.otherIsDown && state.version() >= Input.Seize.SINCE;
     boolean seizes = maySeize && context.venue().session().failover().evicts();
     dataSlot.poll(
         state,

@@ -64,6 +64,10 @@ final class LoginSlot {
   private boolean restarted;
   private boolean yielded;
   private long retryAtNs;
+
+  /** Until when a login that this site gave up is left to the other. */
+  private long offeredUntilNs;
+
   private long dialAheadAtNs;
   private long retryNs = RETRY_NS;
   private int refusals;
@@ -82,6 +86,9 @@ final class LoginSlot {
     private final Site site;
     List<Site> inMaintenance = List.of();
     long unreachableUntilNs;
+
+    /** Whether neither this site nor the witness has heard the other for a failure timeout. */
+    boolean otherIsDown;
 
     /**
      * Whether this site holds its share of the order logins. A restart then moves a further one.
@@ -197,10 +204,13 @@ final class LoginSlot {
   }
 
   private boolean isItsTurn(GatewayState state, long nowNs) {
+    if (nowNs < offeredUntilNs && !dialling.otherIsDown) {
+      return false;
+    }
     // At a cluster's start, the other site may be a moment behind.
     Tenure other = state.tenure(site.other());
     if (dialling.inMaintenance.contains(site.other())
-        || (!other.present() && other.generation() > 0)) {
+        || ((!other.present() || dialling.otherIsDown) && other.generation() > 0)) {
       return true;
     } else if (yielded) {
       return nowNs - takenNs >= LAST_RESORT_NS;
@@ -244,7 +254,7 @@ final class LoginSlot {
     } else if (ending.cause() == Connection.Cause.SILENCED) {
       silenced = present;
     } else if (ending.cause() == Connection.Cause.LEFT) {
-      retryAtNs = nowNs + 2 * RETRY_NS;
+      offeredUntilNs = nowNs + 2 * RETRY_NS;
       present.route.startOver();
     } else if (ending.cause() != Connection.Cause.RELEASED
         && ending.cause() != Connection.Cause.NEEDS_OPERATOR) {
