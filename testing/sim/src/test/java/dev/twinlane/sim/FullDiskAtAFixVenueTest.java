@@ -4,11 +4,9 @@ import static dev.twinlane.fakes.World.MILLISECOND_NS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.fakes.FakeVolume;
-import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Entry;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** North's small data disk stays nearly full of its own log. */
 class FullDiskAtAFixVenueTest {
@@ -20,16 +18,13 @@ class FullDiskAtAFixVenueTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "FULL: a full site's worker keeps its rights until its lease ends",
-      withExceptions = KnownBug.class)
   void soundSiteTradesOnThoughItIsInMaintenance() {
     long expired = expiredInMaintenance(2000, 5);
     // The cost depends on which write the disk refuses first.
     for (int fromMs = 2000; fromMs < 2500; fromMs += 130) {
       expired += expiredInMaintenance(fromMs, 1);
     }
-    KnownBug.costs("expired intents", expired, 30);
+    assertThat(expired).as("expired intents").isZero();
   }
 
   private static long expiredInMaintenance(int fromMs, int percentFree) {
