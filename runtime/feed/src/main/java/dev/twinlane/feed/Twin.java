@@ -28,6 +28,9 @@ final class Twin implements LinkHandler, Agent {
   /** A handler that has most of the messages gets so long to catch up by itself. */
   private static final long CATCH_UP_NS = 1_000_000_000;
 
+  /** Each copy costs the other site's thread, on which all trading then depends. */
+  private static final long VAIN_COPY_GAP_NS = 5_000_000_000L;
+
   private final Environment environment;
   private final int fingerprint;
   private final Lines lines;
@@ -182,11 +185,16 @@ final class Twin implements LinkHandler, Agent {
         && ours.booksFrom() < theirs.booksFrom()) {
       numberer.leapPast(theirs.nextTick(), theirs.timeNs());
       environment.note("the other site lost messages that this one has, and will take its books");
-    } else if (disagreements >= STANDINGS_TO_DISAGREE || (outOfReach && disagreements == 0)) {
+    } else if (disagreements >= STANDINGS_TO_DISAGREE || (outOfReach && disagreements == 0 && wouldKeepUp(environment.nowNs()))) {
       fetching = true;
       booksBytes = 0;
       askBooks();
     }
+  }
+
+  /** Without punctual lines of its own, a handler soon loses a busy feed again. */
+  private boolean wouldKeepUp(long nowNs) {
+    return joinedNs == 0 || nowNs - joinedNs >= VAIN_COPY_GAP_NS || lines.frontNs() > joinedNs;
   }
 
   private void askBooks() {

@@ -400,6 +400,24 @@ class SessionsTest {
     }
   }
 
+  @Test
+  void aSiteThatCannotFollowWithoutLinesSeldomAsksForTheBooks() {
+    rig.perStep = 36;
+    rig.world.network().cut(Names.EXCHANGE, "north.log");
+    for (int i = 0; i < 10; i++) {
+      rig.world.node("north.log").pauseFor(200 * Rig.MS);
+      rig.run(300);
+    }
+    assertThat(rig.world.node("north.log").notes())
+        .filteredOn(note -> note.contains("took the other site's books"))
+        .hasSize(1);
+
+    rig.world.network().healAll();
+    rig.run(1500);
+    assertThat(rig.status(Site.NORTH).missing()).isLessThan(100);
+    assertThat(rig.status(Site.NORTH).wholeBooks()).isTrue();
+  }
+
   private void quoteAndClose() {
     rig.flow.writer.tradingAction("AAA", 'T').add(ORDER, 'B', 5, "AAA", 2_000_000);
     rig.run(10);
