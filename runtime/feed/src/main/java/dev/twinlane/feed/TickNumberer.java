@@ -249,6 +249,11 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
     tape.voidQuotes();
   }
 
+  /** Without lines, it would not notice if a session that has had no message yet started anew. */
+  void doubtSessionsStart() {
+    due = due == Leap.NEW_SESSION ? Leap.LOSS : due;
+  }
+
   void onEndOfSession() {
     tape.voidQuotes();
   }

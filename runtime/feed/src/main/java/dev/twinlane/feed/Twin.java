@@ -221,6 +221,9 @@ final class Twin implements LinkHandler, Agent {
     joinedNs = environment.nowNs();
     long formerNs = numberer.timeNs();
     numberer.restore(part.standing().numberer(), all);
+    if (!lines.areAlive(joinedNs)) {
+      numberer.doubtSessionsStart();
+    }
     TwinMessage.Standing taken = part.standing();
     long takenNs = taken.numberer().timeNs();
     if ((taken.next() < receiver.next() && takenNs > formerNs)
