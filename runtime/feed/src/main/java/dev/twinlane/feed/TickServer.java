@@ -54,6 +54,10 @@ final class TickServer extends StreamService {
   private boolean alive;
   private boolean healthy;
   private boolean wholeBooks;
+
+  /** The tape's ticks up to this time may be from books that have since become whole. */
+  private long partialUntilNs = Long.MIN_VALUE;
+
   private boolean standsBy;
   private boolean givesQuotes = true;
   private @Nullable Opening opening;
@@ -75,6 +79,7 @@ final class TickServer extends StreamService {
 
   void update(boolean nowAlive, boolean nowHealthy, boolean nowWholeBooks) {
     wholeBooks = nowWholeBooks;
+    partialUntilNs = wholeBooks ? partialUntilNs : tape.lastNs();
     alive = nowAlive;
     healthy = nowHealthy;
   }
@@ -201,7 +206,8 @@ final class TickServer extends StreamService {
       boolean unproven =
           day.closeNs() != StreamMessage.Hours.OPEN && clock.provenNs() < day.openNs();
       boolean beginsInPart =
-          (!wholeBooks || unproven) && Sequences.number(sequence) <= 1 + openingTicks;
+          (!wholeBooks || partialUntilNs >= day.openNs() || unproven)
+              && Sequences.number(sequence) <= 1 + openingTicks;
       return pass(
           link,
           sequence,

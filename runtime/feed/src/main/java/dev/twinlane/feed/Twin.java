@@ -185,7 +185,8 @@ final class Twin implements LinkHandler, Agent {
         && ours.booksFrom() < theirs.booksFrom()) {
       numberer.leapPast(theirs.nextTick(), theirs.timeNs());
       environment.note("the other site lost messages that this one has, and will take its books");
-    } else if (disagreements >= STANDINGS_TO_DISAGREE || (outOfReach && disagreements == 0 && wouldKeepUp(environment.nowNs()))) {
+    } else if (disagreements >= STANDINGS_TO_DISAGREE
+        || (outOfReach && disagreements == 0 && wouldKeepUp(environment.nowNs()))) {
       fetching = true;
       booksBytes = 0;
       askBooks();
