@@ -36,7 +36,7 @@ class LateTakeoverTest {
               return expiredAtNorthsDeath(script);
             });
 
-    KnownBug.costs("intents that expired", (long) Math.ceil(expired.getAverage()), 100);
+    KnownBug.costs("intents that expired", expired.getMax(), 150);
   }
 
   @Test
