@@ -23,3 +23,17 @@ The class loader's log of a handover now has a handful of the gateway's classes,
 One run at the test venue, with a timeout of 40 ms and beside other work, went to its end: `cluster finalize` succeeded, nothing expired, and the hashes agreed. Its 48,152 requests waited 5.3 ms at the median and 26.6 at p99.
 **It still fails the limit of 100 ms:** 12 requests of one handover waited up to 428 ms. South dialled 4 ms after North's Logout. The venue's engine accepted that socket, then saw an end of stream, probably North's, and closed the new one.
 South dialled again 400 ms later. A prompt second try after a planned handover should cure that, and was [built later](moving-a-login.md).
+
+## Too short for the optimizing compiler
+
+On a busy machine the one second held 18 of the 64 days, or about 1,400 requests. That loads the classes, but leaves the code in the profiling tier,
+where a request took 46 µs against 12 once it was optimized. The days also went round the links to workers and lanes, which was K406.
+
+Each day now has two rushes of 144 requests, and its intents and reports pass `WorkerLinks`, `Intake` and `ReportServer`. With six cores or more, the days that the
+second leaves are played on another thread. A start thus costs about 18 s of CPU in place of 9, nearly all in the compiler, which else does that work at the open.
+
+In one run of the lab on 11 cores, the gateway's methods were optimized before the open. The open then discarded some 40 compiled methods of the log node, for guesses
+of types that had held in the warm-up. `ReportMapping.decode` and `Router.handle` were compiled again within 5 s. With two members in one JVM,
+`-XX:-UseTypeSpeculation` cut such discards from 67 to 17, and the thread's time stayed within 5%. Log nodes now have that option.
+
+A cold open was not played after these changes.
