@@ -11,7 +11,7 @@
 
 A missed mark would lose a change at a restart. So with assertions on, each summary of a small book compares every order with its saved form. That found one at once, in the renumbering behind an early write.
 
-The same marks keep the counts and indexes. Flat pages can later replace `SavedOrders` without touching its callers, and the format of a summary is unchanged.
+The same marks keep the counts and indexes. [Records](orders-as-records.md) have since replaced the saved form.
 
 These figures are for 500,000 orders, in memory, from one run on a busy machine.
 
