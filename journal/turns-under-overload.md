@@ -16,9 +16,11 @@
 
 **Why cancels do not simply go first.** A burst is mostly cancels, and would then starve everyone else. So the ranks share the turns four to three to one.
 
-**The presumed queue.** The state took a full window at the venue to cost up to half of an order's age limit. Under overload every order has used over half already, so by reading it would refuse them all after logging them. It now presumes no more than the measured pace allows, and the intake ends such an order before it costs an entry. No test isolates this.
+**The presumed queue.** The state took a full window at the venue to cost up to half of an order's age limit. Under overload every order has used over half already, so by reading it would refuse them all after logging them. It now presumes no more than the measured pace allows, and the intake ends such an order before it costs an entry.
 
-**The window in the log.** When the thread is the limit, a quiet order waits for all that is on its way. With 512 intents from each site and their reports, its answer took 39 ms at the median and 109 at p99 during a burst of 185,000 cancels. That was one run of two real gateways in one process, on 11 shared cores, at 31 µs a request. Bursts now get only the places that one commit needs.
+**The window in the log.** When the thread is the limit, a quiet order waits for all that is on its way. With 512 intents from each site and their reports, its answer took 39 ms at the median and 109 at p99 during a burst of 185,000 cancels. That was one run of two real gateways in one process, on 11 shared cores, at 31 µs a request. Bursts now get only the places that one commit needs. A second such run gave 32 and 132 ms, so that gain is not shown, and neither is the aim of 50 ms to the venue. An answer passes the log twice, and an order once.
+
+**Slow commits.** On real processes that were starved of cores, a surge to 60,000 a second left strategies without a new order for up to 3.6 s, though no login dropped and the second after it was normal. The head of a long line is just young enough for the intake, and then dies in the log if a commit takes longer than its margin. With commits of 50 ms, simulated, 2,573 of 4,096 places carried an order that went out. The margin now includes the last commit and the login's delay, and all 4,096 do. Whether that was the whole cause of the real silence is not known.
 
 ## Limits
 

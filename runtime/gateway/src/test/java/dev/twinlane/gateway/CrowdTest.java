@@ -5,6 +5,7 @@ import static dev.twinlane.gateway.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.fakes.fix.FakeFixMessage;
+import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.VenueSymbols;
@@ -82,6 +83,17 @@ class CrowdTest {
 
     assertThat(longestQuietWaitNs).isLessThanOrEqualTo(2 * STEP_NS);
     assertThat(rig.session("A").heard("A")).as("Logons").hasSize(logons);
+  }
+
+  @Test
+  void slowCommitsAreNotSpentOnOrdersThatThenExpire() {
+    carry(0);
+    for (String other : List.of("north.log", Names.WITNESS)) {
+      rig.world.network().delay("south.log", other, 25 * MS, 0);
+    }
+    trade(0, 500 * MS);
+    trade(100, SECOND);
+    assertThat(trade(100, 400 * MS)).as("of 512 for each commit").isGreaterThan(8 * 512 * 9 / 10);
   }
 
   @Test

@@ -250,13 +250,13 @@ final class Intake {
    * The head of a long line is always nearly too old. It would expire in the log or at its login,
    * and take the place of one that can still go. So the longer it has waited, the sooner it ends.
    */
-  private static boolean hasGrownTooOld(Intent intent, long timeNs, Admission admission) {
+  private boolean hasGrownTooOld(Intent intent, long timeNs, Admission admission) {
     Order order = intent.order;
     long waitedNs = Math.min(timeNs - intent.sinceNs, order.maxAgeNs);
     if (waitedNs <= 0 || intent.isUrgent()) {
       return false;
     }
-    long marginNs = waitedNs / 5 + admission.queueNs(order);
+    long marginNs = waitedNs / 5 + Math.min(waitedNs, window.commitNs() + admission.wayNs(order));
     return Order.tooOldToSend(timeNs - order.causeTimeNs + marginNs, order.maxAgeNs);
   }
 

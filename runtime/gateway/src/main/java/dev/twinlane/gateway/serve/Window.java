@@ -33,6 +33,7 @@ final class Window {
   private int ofBursts;
   private long quickestNs = MOST * REQUEST_NS;
   private long quickestAtNs;
+  private long tookNs;
 
   boolean hasRoom(boolean hasCompany) {
     return venues.size() < (hasCompany ? MOST : MOST_ALONE);
@@ -40,6 +41,11 @@ final class Window {
 
   boolean hasRoomForABurst(boolean hasCompany) {
     return !hasCompany || ofBursts * REQUEST_NS < quickestNs + SLACK_NS;
+  }
+
+  /** Returns how long the last intent took to be applied, or 0 if none is on its way now. */
+  long commitNs() {
+    return venues.isEmpty() ? 0 : tookNs;
   }
 
   int countAt(int venue) {
@@ -55,7 +61,7 @@ final class Window {
 
   /** The oldest is applied. */
   void onApplied(long timeNs) {
-    long tookNs = Math.max(0, timeNs - proposedNs.peekLong());
+    tookNs = Math.max(0, timeNs - proposedNs.peekLong());
     quickestNs = Math.min(tookNs, quickestNs + Math.max(0, timeNs - quickestAtNs) / FORGETTING);
     quickestAtNs = timeNs;
     onLost();

@@ -4,6 +4,7 @@ import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.login.Login;
 import dev.twinlane.gateway.state.login.OpenRequests;
 import dev.twinlane.wire.Order;
+import dev.twinlane.wire.VenueSymbols;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -54,11 +55,24 @@ public final class Admission {
             .anyMatch(one -> one.requests.isBacklogged(timeNs, coming));
   }
 
-  /** Returns how long the log will expect an intent to queue on its way to the venue. */
-  public long queueNs(Order intent) {
+  /** Returns how much time the log will want an intent to have left for its way to the venue. */
+  public long wayNs(Order intent) {
     Account account = book.knownAccount(intent.strategy);
     Login login = account == null ? null : likelyLogin(account.peekTrackOf(intent));
-    return login == null ? 0 : login.requests.queueNs(state.timeNs(), intent.maxAgeNs);
+    if (login != null) {
+      return wayNs(intent, login);
+    }
+    long mostNs = 0;
+    for (Login one : state.loginsAt(VenueSymbols.venueOf(intent.symbol))) {
+      mostNs = Math.max(mostNs, one.holding().isOpen() ? wayNs(intent, one) : 0);
+    }
+    return mostNs;
+  }
+
+  private long wayNs(Order intent, Login login) {
+    return Math.max(
+        Math.min(login.writeDelayNs(), intent.maxAgeNs / 3),
+        login.requests.queueNs(state.timeNs(), intent.maxAgeNs));
   }
 
   private static @Nullable Login likelyLogin(StrategyTrack track) {
