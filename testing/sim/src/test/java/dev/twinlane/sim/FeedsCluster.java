@@ -293,7 +293,10 @@ final class FeedsCluster {
       assertThat(i).as("tries of " + request).isLessThan(200);
       controls.get(i % 2).call(line -> line.ask(request, answers::add));
       world.tryRunUntil(() -> !answers.isEmpty(), 100 * MILLISECOND_NS);
-      answers.removeIf(answer -> !(answer instanceof GatewayControl.Status));
+      if (answers.removeIf(answer -> !(answer instanceof GatewayControl.Status))) {
+        // A member that is out of touch refuses at once.
+        runMs(100);
+      }
     }
   }
 
