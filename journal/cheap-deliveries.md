@@ -20,6 +20,19 @@ moved by up to 5 points between runs. The mix `uneven` was used for no decision 
 
 A standby's hashes differ from the old build's there, since the benchmark answers an intent when it is replayed, and so makes another log.
 
+Taking turns with them, the hand-written bound took 78 ns, where the old build took 231 and the new one 185. So an emitter's delivery is still 2.4 times the bound.
+
+**A whole cluster.** `headroom.toml`, cut to 5 s of calm and 10 s of the peak, on one machine of 32 threads, with nearly the last build. The old build was not run beside it; an earlier release let 1,589 intents expire in such a run.
+
+| CPU seconds withheld | Expired | Emitters moved | p50, ms | p99 | Busy cores |
+|---|---|---|---|---|---|
+| 0.5 | 0 | 0 | 8.0 | 27 | 20.8 |
+| 0.8 | 0 | 0 | 7.8 | 144 | 19.7 |
+| 147 | 1,103 | 251 | 36.9 | | 18.3 |
+
+So on a quiet host it now passes the checker, but misses its p99 of 20 ms. In the first row the slowest orders waited 12 ms on the way to the worker, 9 in replay and 7 on the way to the leader. In the second, a stall hit both the log and replay, and its cause is unknown.
+The workers' pools took 2.6 to 3.6 cores. Handing thin turns to them moves each replica between caches, so calling them later is the next thing to try.
+
 ## Each change
 
 Most rows are one run, so a gain under 5% is not proven.
