@@ -138,10 +138,11 @@ public final class TickRecorder implements TickPort {
     latestNs = Math.max(latestNs, timeNs);
   }
 
+  /** The loss is dated by the source, since what follows it may be a backlog of old quotes. */
   @Override
   public void onLoss() {
-    beginBatch();
-    advanceTo(Math.max(presentNs, lastTradeNs + 1));
+    StreamMessage.Hours today = days.today();
+    advanceTo(Math.max(today == null ? 0 : today.openNs(), lastTradeNs + 1));
     lostUntilNs = latestNs;
     inLoss = true;
     losses++;

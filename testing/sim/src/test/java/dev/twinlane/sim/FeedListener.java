@@ -25,6 +25,9 @@ final class FeedListener implements Strategy {
   /** The most by which a trade has been older than one that came before it. */
   long worstDisorderNs;
 
+  /** The most by which a quote's time has lain after the quote was replaced. */
+  long worstRedatingNs;
+
   private final List<View> views;
   private long latestNs;
 
@@ -54,6 +57,10 @@ final class FeedListener implements Strategy {
   @Override
   public void onQuote(Context context, Tick quote) {
     View view = take(quote);
+    if (quote.size() > 0) {
+      worstRedatingNs =
+          Math.max(worstRedatingNs, quote.timeNs() - view.feed.replacedNs((int) quote.size()));
+    }
     view.quotes.put(List.of(symbols[quote.symbol()], quote.kind()), (int) quote.size());
   }
 

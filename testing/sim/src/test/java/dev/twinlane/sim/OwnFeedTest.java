@@ -77,6 +77,19 @@ class OwnFeedTest {
     assertThat(cluster.ofAll().closes).isEqualTo(1);
   }
 
+  @Test
+  void quotesThatFollowALossInABacklogKeepTheirOwnTimes() {
+    FeedsCluster cluster = trading(TextVendor.Way.TCP);
+    TrueFeed feed = cluster.feeds.get(0);
+    feed.heard = false;
+    feed.skips = true;
+    cluster.runMs(250);
+    feed.heard = true;
+    cluster.runMs(300);
+    assertThat(cluster.of(feed).gaps).isEqualTo(1);
+    assertThat(cluster.of(feed).worstRedatingNs).isZero();
+  }
+
   private static Site servingSite(FeedsCluster cluster) {
     return Stream.of(Site.values())
         .filter(

@@ -119,6 +119,9 @@ final class TextVendor implements Agent, ByteStream.Handler {
     List<Session> all = way == Way.TWO_LINES ? List.of(broadcast) : List.copyOf(sessions.values());
     if (feed.busy) {
       TrueFeed.Event event = feed.next();
+      feed.timesNs.add(environment.wallClockNs());
+      all.forEach(session -> session.number += feed.skips ? 1 : 0);
+      feed.skips = false;
       all.forEach(session -> write(session, event));
     } else if (nowNs >= heartbeatAtNs) {
       heartbeatAtNs = nowNs + HEARTBEAT_NS;

@@ -27,6 +27,12 @@ final class TrueFeed {
 
   boolean heard = true;
 
+  /** Whether a {@link TextVendor} is to leave a number out. */
+  boolean skips;
+
+  /** When a {@link TextVendor} made each event. */
+  final List<Long> timesNs = new ArrayList<>();
+
   private final SplittableRandom random;
 
   TrueFeed(String name, long seed, int... symbols) {
@@ -58,6 +64,16 @@ final class TrueFeed {
     int price = 1_000_000 + (kind == TickKind.BID ? -away : kind == TickKind.ASK ? away : 0);
     events.add(new Event(serial, symbol, kind, price));
     return events.get(serial - 1);
+  }
+
+  /** Returns when a quote ceased to hold, as far as that is known. */
+  long replacedNs(int serial) {
+    Event quote = events.get(serial - 1);
+    return IntStream.range(serial, timesNs.size())
+        .filter(i -> events.get(i).symbol == quote.symbol && events.get(i).kind == quote.kind)
+        .mapToLong(timesNs::get)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Returns the serial of a side's quote as it stood after an event, or 0. */
