@@ -62,6 +62,8 @@ So `MoldPacket` reads the 20-byte header, and Nassau is the independent peer: th
 
 ## Speed
 
+[A later entry](feed-speed.md) has the present design, and [another](feed-recovery.md) its snapshots.
+
 `FeedBenchmark` times one thread from packets of both lines to encoded runs of ticks, without sockets or TLS. It plays 20 million generated messages, from a new seed each run, under the nodes' options for traps and inlining.
 The two versions ran alternately on an idle AMD EPYC, three runs each with three rounds a run. The host withheld 0.02 to 1.84 s a run. Figures are million messages a second: the median, and the range.
 

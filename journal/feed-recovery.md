@@ -39,11 +39,9 @@ The comparison with plain reference books got a GLIMPSE server. Its first 20 see
 
 - **A snapshot of the next session was taken for one of the present.** A snapshot names no MoldUDP64 session. Its number must now lie in what the lines have brought in the last second, and a line must show afterwards that its session still runs.
 - **Waiting for a snapshot delayed the end of a session** that had ended with messages missing. It no longer does.
-- Three older flaws had needed a longer wait to show: [quotes that were dated before a loss](bugs/what-snapshots-found-in-the-feed.md), and two more.
+- [Five flaws](bugs/what-snapshots-found-in-the-feed.md) had needed a longer wait, or books that become whole again, to show.
 
-Of 1,000 seeds, two still differ from the reference. Neither involves a snapshot's books.
-In seed 767, a site with no lines follows the other into a session whose start both lack, and that session then starts anew under the same name. Its lane misses that session's trades with no gap.
-In seed 352, partial books miss the trade of an order from 108 ms after the gap, where the reference excuses 100 ms. The likely cause is a replace whose locate code was not yet known. That was not confirmed.
+Of 1,000 seeds, one still differs from the reference. In seed 352, partial books miss the trade of an order that had replaced an unseen one 108 ms after the gap. No message had named its locate code by then, and the reference excuses such orders only for 100 ms.
 
 ## On real processes
 
@@ -53,3 +51,6 @@ At that rate, reading the sockets took nearly all of the thread, so the books ha
 
 In another run, at a million messages a second, South's log node was killed, and later both. Every promise held. South had North's books 2.3 s after its handler started. After the death of both, the handlers had snapshots in 2.7 and 4.5 s.
 But South took North's books once or twice too often. A copy took 2 s with cold code, and South gave up after 1 s of catching up from there. A slower handler might have done so for good, so gaining ground now counts.
+
+In a third run the lab's lines to North were up to 1.6 s late. North could not follow 2 million messages a second through South alone, and took South's books 25 times in 8 s. A site without punctual lines now waits 5 s between copies.
+These two changes were tested only with the fakes.
