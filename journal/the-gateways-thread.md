@@ -98,10 +98,10 @@ I first suspected code that was not yet optimized. `perf` refuted that: 69 to 78
 **A request of the lab brings 2.2 reports,** since most of its orders fill, and so takes 3.2 entries. That is 12.5 µs an entry. The members in one JVM agree: at 2 entries a
 request they carried 30,000 a second, and the venue took at most about 35,000, at 27 µs. The roofline is about 2 µs an entry.
 
-The same logic takes about half as long in the warm-up's loop, where it stays in the cache. So I believe that cache misses limit it: the state's tables, and 6 KB of
+The logic takes about 8 µs of an entry here, and 5 in the warm-up's loop, where it stays in the cache. So I believe that cache misses limit it: the state's tables, and 6 KB of
 fresh garbage a request. No counter was read to show that. What is left to try:
 
-- Keep a report's two FIX texts as bytes from the socket to the lane. They are now copied into strings and back three times.
+- Keep a report's two FIX texts as bytes from the socket to the lane. They are now turned into strings and back twice.
 - Fetch a batch's table slots before it is applied.
 - Parse and word FIX on another thread, which is a sixth of the work.
 
