@@ -72,4 +72,8 @@ Its packets left in turns of 250 µs, against the direct path's 100. A packet no
 
 With sockets and a million orders, the handler took 2.8 and 2.0 million messages a second in the two flows, at a load of about 80. It had taken 1.6 and 2.3 million at a lighter load, so those runs prove little.
 In a lab cluster on 11 crowded cores, South's handler kept up with 2 million ticks a second, at 377 ns each.
+But in three whole runs of `open.toml` through FIX at `cdd3d2c9`, the handler was still 93 to 99% busy at 2 million, with 400 to 490 ns a message. The host withheld 77 to 461 s from them.
+The quietest held every promise, with a p50 of 37 ms, of which 21 lay before the leader. The other two let 12,000 and 20,000 intents expire.
+That flow has only best orders, which the new books do not speed up. A profile of that cluster on a quiet machine is the next step, and then a thread for the sockets or fewer sends to the lanes.
+
 The kernel is about a quarter of the thread, and the overlapped misses a fifth. The rest is spread thinly over decoding, bounds checks and the collector's barriers.
