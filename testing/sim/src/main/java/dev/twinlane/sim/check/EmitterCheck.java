@@ -87,11 +87,13 @@ public final class EmitterCheck {
     }
     if (tag == echoTag) {
       var echo = (VenueMessage.Echo) VenueMessage.CODEC.decode(buffer, offset, length);
-      ExchangeClock clock =
-          presentClocks.computeIfAbsent(Names.nodeOf(route.from()), any -> new ExchangeClock());
+      String sender = Names.nodeOf(route.from());
+      // A node that is paused within a round ends that round with the time after its pause.
+      boolean ahead = world.node(sender).paused() && presentClocks.containsKey(sender);
+      ExchangeClock clock = presentClocks.computeIfAbsent(sender, any -> new ExchangeClock());
       // A stray timestamp can pull a gateway's clock ahead, which makes no order older.
       long timeNs = facts.hasGateway ? Math.min(echo.timeNs(), world.trueTimeNs()) : echo.timeNs();
-      clock.offsetNs = timeNs - world.nowNs();
+      clock.offsetNs = ahead ? clock.offsetNs : timeNs - world.nowNs();
       clocks.put(route.to(), clock);
     } else if (tag == fenceTag) {
       var fence = (VenueMessage.Fence) VenueMessage.CODEC.decode(buffer, offset, length);
