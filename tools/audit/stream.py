@@ -11,6 +11,10 @@ from .timing import RESUME_LIMIT_S
 
 # The desks stop soon after the close, so the reader need not have what happened this late.
 LAST_S = 2.0
+# A lane counts as still being read if it gave a row this close to the reader's last.
+FLOWING_S = 0.5
+# On starved cores a reader can still be catching up from a fault, but by no more than this.
+MOST_BEHIND_S = 10.0
 
 
 def _due_until(record: Record) -> float:
@@ -18,7 +22,24 @@ def _due_until(record: Record) -> float:
     ended = max((f.over for f in record.faults if f.over < math.inf), default=-math.inf)
     if ended + RESUME_LIMIT_S - LAST_S > record.duration:
         return min(fault.start for fault in record.faults) - LAST_S - record.report_delay
-    return record.duration - LAST_S - record.report_delay
+    return min(record.duration, _caught_up_to(record)) - LAST_S - record.report_delay
+
+
+def _caught_up_to(record: Record) -> float:
+    """Returns how far the slowest lane had come, of those still being read as the desks stopped."""
+    rows = [row for row in record.streamed or [] if row["event"] == "orders"]
+    last_read = max((float(row.get("read", 0)) for row in rows), default=0.0)
+    flowing = {
+        row["lane"]
+        for row in rows
+        if float(row.get("read", 0)) > max(record.duration, last_read - FLOWING_S)
+    }
+    taken = {order["order_id"]: seconds(order["time_ns"]) for order in record.taken()}
+    reached = (
+        max(taken.get(row["order_id"], 0.0) for row in rows if row["lane"] == lane)
+        for lane in flowing
+    )
+    return max(min(reached, default=math.inf), record.duration - MOST_BEHIND_S)
 
 
 def has_the_venues_fills(record: Record) -> Iterator[str]:

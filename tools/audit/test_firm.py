@@ -110,6 +110,22 @@ class StreamTest(unittest.TestCase):
         record.streamed = [fill, bust, anew, bust]
         self.assertTrue(any(stream.has_the_venues_fills(record)))
 
+    def test_only_a_reader_that_is_still_catching_up_may_lack_the_end(self) -> None:
+        record = traded((0, "S0", 5, 1), (0, "S0", 5, 1))
+        record.duration = 40.0
+        for first_s, second_s, read_s, breach in (
+            (33, 35, 41, False),
+            (33, 35, 39, True),
+            (33, 30, 41, True),
+            (25, 27, 41, True),
+        ):
+            for rows in (record.exchange, record.intents):
+                for row, time_s in zip(rows, (first_s, second_s)):
+                    row["time_ns"] = row["cause_time_ns"] = str(time_s * 10**9)
+            first = {"event": "orders", "order_id": "1", "outcome": "accepted", "lane": "0"}
+            record.streamed = [first | {"read": str(read_s)}]
+            self.assertEqual(breach, any(stream.has_each_outcome_once(record)), (second_s, read_s))
+
     def test_an_outcome_that_is_missed_repeated_or_changed_is_caught(self) -> None:
         record = traded((0, "S0", 5, 1))
         for outcomes in (["accepted"], [], ["accepted"] * 2, ["accepted", "cancelled-unsent"]):
