@@ -34,7 +34,7 @@ at exactly the lane's cursor, which a busy feed never allows. A lane that stands
 The same step serves a change of numbering, a feed that is added at noon, and a handler that served past a close which it had not heard of.
 The lane asks only for quotes from after its last logged tick, so no trade comes twice.
 
-The first version left empty sides out of those quotes, since the runtime forgets all quotes at a gap. A strategy may keep its own, and a model testing the feeds found 889 of 2,000 sides stale.
+Those quotes must include [the empty sides](bugs/rejoined-feed-kept-emptied-sides.md).
 
 ## A site that lacks one feed
 
