@@ -28,6 +28,9 @@ final class FeedListener implements Strategy {
   /** The most by which a quote's time has lain after the quote was replaced. */
   long worstRedatingNs;
 
+  /** The most by which a quote's time has lain after its source's last event. */
+  long mostAheadNs;
+
   private final List<View> views;
   private long latestNs;
 
@@ -57,6 +60,10 @@ final class FeedListener implements Strategy {
   @Override
   public void onQuote(Context context, Tick quote) {
     View view = take(quote);
+    List<Long> madeNs = view.feed.timesNs;
+    if (!madeNs.isEmpty()) {
+      mostAheadNs = Math.max(mostAheadNs, quote.timeNs() - madeNs.get(madeNs.size() - 1));
+    }
     if (quote.size() > 0) {
       worstRedatingNs =
           Math.max(worstRedatingNs, quote.timeNs() - view.feed.replacedNs((int) quote.size()));

@@ -90,6 +90,20 @@ class OwnFeedTest {
     assertThat(cluster.of(feed).worstRedatingNs).isZero();
   }
 
+  @Test
+  void theQuotesOfALateFeedAreNotDatedByAnotherFeed() {
+    FeedsCluster cluster = new FeedsCluster(1, 1, List.of(TextVendor.Way.TCP, TextVendor.Way.TCP));
+    TrueFeed late = cluster.feeds.get(0);
+    late.lateNs = 150 * MILLISECOND_NS;
+    cluster.open();
+    cluster.runMs(500);
+    cluster.world.network().cut(FeedsCluster.SOURCES, Names.logNode(servingSite(cluster)));
+    cluster.runMs(800);
+    assertThat(cluster.of(late).lastTrade(late)).isGreaterThan(late.events.size() - 30);
+    assertThat(cluster.of(late).gaps).isEqualTo(1);
+    assertThat(cluster.of(late).mostAheadNs).isLessThan(10 * MILLISECOND_NS);
+  }
+
   private static Site servingSite(FeedsCluster cluster) {
     return Stream.of(Site.values())
         .filter(

@@ -119,7 +119,7 @@ final class TextVendor implements Agent, ByteStream.Handler {
     List<Session> all = way == Way.TWO_LINES ? List.of(broadcast) : List.copyOf(sessions.values());
     if (feed.busy) {
       TrueFeed.Event event = feed.next();
-      feed.timesNs.add(environment.wallClockNs());
+      feed.timesNs.add(timeNs());
       all.forEach(session -> session.number += feed.skips ? 1 : 0);
       feed.skips = false;
       all.forEach(session -> write(session, event));
@@ -127,7 +127,7 @@ final class TextVendor implements Agent, ByteStream.Handler {
       heartbeatAtNs = nowNs + HEARTBEAT_NS;
       all.forEach(
           session ->
-              session.unsent.append(session.number + " H " + environment.wallClockNs() + "\n"));
+              session.unsent.append(session.number + " H " + timeNs() + "\n"));
     }
     UnsafeBuffer datagram = take(broadcast);
     if (feed.heard && datagram.capacity() > 0) {
@@ -141,6 +141,10 @@ final class TextVendor implements Agent, ByteStream.Handler {
           }
         });
     return turnAtNs;
+  }
+
+  private long timeNs() {
+    return environment.wallClockNs() - feed.lateNs;
   }
 
   private static UnsafeBuffer take(Session session) {
@@ -158,7 +162,7 @@ final class TextVendor implements Agent, ByteStream.Handler {
             TrueFeed.ticker(event.symbol()),
             BigDecimal.valueOf(event.price(), 4).toPlainString(),
             Integer.toString(event.serial()),
-            environment.wallClockNs() + "\n"));
+            timeNs() + "\n"));
   }
 
   @Override

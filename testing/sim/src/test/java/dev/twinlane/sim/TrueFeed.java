@@ -30,6 +30,9 @@ final class TrueFeed {
   /** Whether a {@link TextVendor} is to leave a number out. */
   boolean skips;
 
+  /** How old a {@link TextVendor}'s messages are when it sends them. */
+  long lateNs;
+
   /** When a {@link TextVendor} made each event. */
   final List<Long> timesNs = new ArrayList<>();
 

@@ -179,7 +179,7 @@ final class NamedIntake extends Intake {
     reach(quotes.timeNs());
     inGap &= quotes.runs().isEmpty();
     for (byte[] run : quotes.runs()) {
-      all.runs.logUnnumbered(scope.feed(), next, all.time.feedNs(), new UnsafeBuffer(run));
+      all.runs.logUnnumbered(scope.feed(), next, quotes.timeNs(), new UnsafeBuffer(run));
     }
     resume();
   }
@@ -281,8 +281,10 @@ final class NamedIntake extends Intake {
       refused |= isItem;
       return;
     }
-    reach(isItem ? Math.min(Ticks.baseTimeNs(run, 0), all.limitNs()) : all.time.feedNs());
-    all.runs.logUnnumbered(scope.feed(), next, all.time.feedNs(), run);
+    // The lane's time may be that of a feed which is further on.
+    long timeNs = isItem ? Math.min(Ticks.baseTimeNs(run, 0), all.limitNs()) : all.time.feedNs();
+    reach(timeNs);
+    all.runs.logUnnumbered(scope.feed(), next, timeNs, run);
     inGap = false;
     next += isItem ? 1 : 0;
   }
