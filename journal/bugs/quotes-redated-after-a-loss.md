@@ -9,3 +9,6 @@ The third is better left to the source, since a lane should not rejoin a handler
 **The fix.** A loss bears the source's latest time, and no earlier one than the open. Holding old quotes back until the source is in time was weighed, and would have been a second rule for lateness beside the lanes'.
 
 **Test.** `OwnFeedTest.quotesThatFollowALossInABacklogKeepTheirOwnTimes`, in which quotes were 242 ms too young.
+
+**The same kind at a rejoin.** Restated quotes bore the lane's time, which is the foremost feed's. They now bear the time of their own feed's last message, and not of a heartbeat, since ITCH's has no time
+and may have waited in a socket. So in a quiet feed they look older than they are. `OwnFeedTest.theQuotesOfALateFeedAreNotDatedByAnotherFeed` found them 150 ms too young. No test has the late heartbeat.

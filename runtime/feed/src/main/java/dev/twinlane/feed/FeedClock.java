@@ -18,6 +18,7 @@ final class FeedClock {
 
   private long packetLateNs;
   private long heardNs;
+  private long lastMessageNs;
   private long provenNs;
   private long presumedNs;
 
@@ -39,6 +40,11 @@ final class FeedClock {
   /** Like {@link #provenNs}, but it takes the feed for quiet until a heartbeat is overdue. */
   long presumedNs() {
     return presumedNs;
+  }
+
+  /** Unlike {@link #provenNs}, this rests on no heartbeat, which may have waited in a socket. */
+  long lastMessageNs() {
+    return lastMessageNs;
   }
 
   /** Returns the time that a punctual feed has reached. */
@@ -70,6 +76,7 @@ final class FeedClock {
    * @param inSession whether a session stands behind the quotes that lanes have
    */
   void update(boolean complete, boolean inSession, long messageNs) {
+    lastMessageNs = messageNs;
     provenNs = Math.max(provenNs, messageNs);
     long quietNs = complete ? Math.min(punctualNs(), heardNs + heartbeatDueNs) : 0;
     presumedNs = Math.max(presumedNs, inSession ? Math.max(provenNs, quietNs) : messageNs);

@@ -242,7 +242,11 @@ final class TickServer extends StreamService {
               ? new Quotes(openingTicks / Quotes.PER_SYMBOL)
               : tape.quotesAt(tape.next());
       List<byte[]> runs = quotes.asRuns(outlet.hasOnlyListedSymbols());
-      runs.forEach(run -> outlet.renumber(new UnsafeBuffer(run), Ticks.count(run.length)));
+      for (byte[] run : runs) {
+        UnsafeBuffer ticks = new UnsafeBuffer(run);
+        Ticks.putHeader(ticks, 0, Math.max(today.openNs(), clock.lastMessageNs()), 0, 0);
+        outlet.renumber(ticks, Ticks.count(run.length));
+      }
       StreamMessage.CODEC.send(
           link,
           new StreamMessage.Quotes(outlet.numbering(days), published(), clock.provenNs(), runs));

@@ -152,7 +152,7 @@ public sealed interface StreamMessage {
    * The bids and asks that hold before the item {@code next}.
    *
    * @param timeNs no later tick is older
-   * @param runs runs of {@link Ticks}, whose headers mean nothing
+   * @param runs runs of {@link Ticks}, whose headers give only a time at which they held
    */
   @Tag(122)
   record Quotes(Source source, long next, long timeNs, List<byte[]> runs)

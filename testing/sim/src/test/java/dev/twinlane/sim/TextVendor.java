@@ -125,9 +125,7 @@ final class TextVendor implements Agent, ByteStream.Handler {
       all.forEach(session -> write(session, event));
     } else if (nowNs >= heartbeatAtNs) {
       heartbeatAtNs = nowNs + HEARTBEAT_NS;
-      all.forEach(
-          session ->
-              session.unsent.append(session.number + " H " + timeNs() + "\n"));
+      all.forEach(session -> session.unsent.append(session.number + " H " + timeNs() + "\n"));
     }
     UnsafeBuffer datagram = take(broadcast);
     if (feed.heard && datagram.capacity() > 0) {

@@ -179,7 +179,8 @@ final class NamedIntake extends Intake {
     reach(quotes.timeNs());
     inGap &= quotes.runs().isEmpty();
     for (byte[] run : quotes.runs()) {
-      all.runs.logUnnumbered(scope.feed(), next, quotes.timeNs(), new UnsafeBuffer(run));
+      UnsafeBuffer ticks = new UnsafeBuffer(run);
+      all.runs.logUnnumbered(scope.feed(), next, Ticks.baseTimeNs(ticks, 0), ticks);
     }
     resume();
   }
