@@ -204,7 +204,8 @@ def _chosen(options: argparse.Namespace) -> list[Scenario]:
         if seeds:
             first, last = seeds
             cluster = {"failure_timeout": "200ms"}
-            scenarios += [draw(s, cluster, STORM_TICKS_PER_SECOND) for s in range(first, last + 1)]
+            storms = (draw(s, cluster, STORM_TICKS_PER_SECOND) for s in range(first, last + 1))
+            scenarios += map(Scenario.with_drawn_offers, storms)
     if options.surprises:
         scenarios = [scenario.with_surprises() for scenario in scenarios]
     if options.probed or options.itch:

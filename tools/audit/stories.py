@@ -112,8 +112,7 @@ def storm(seed: int, cluster: Table, ticks: int, length: float = STORM_S) -> Sce
         faults.append(rng.choice(choices))
         time = round(end + rng.uniform(0.2, 2.5), 2)
     duration = faults[-1].end + AFTER_S
-    story = under_load(f"storm-{seed}", seed, duration, 1, faults, cluster, ticks)
-    return story.at_a_fix_venue().with_drawn_offers()
+    return under_load(f"storm-{seed}", seed, duration, 1, faults, cluster, ticks).at_a_fix_venue()
 
 
 def heavy_storm(seed: int, cluster: Table, ticks: int) -> Scenario:

@@ -188,7 +188,9 @@ public final class OrderCheck implements Observer {
         .anyMatch(
             intent ->
                 intent.order.kind == Order.Kind.CANCEL
-                    || (orReplace && intent.order.kind == Order.Kind.REPLACE));
+                    || (orReplace
+                        && intent.order.kind == Order.Kind.REPLACE
+                        && (!intent.taken || intent.outcome == Report.Type.REJECTED)));
   }
 
   private void take(Intent intent) {
