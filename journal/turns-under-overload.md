@@ -20,7 +20,9 @@
 
 **The window in the log.** When the thread is the limit, a quiet order waits for all that is on its way. With 512 intents from each site and their reports, its answer took 39 ms at the median and 109 at p99 during a burst of 185,000 cancels. That was one run of two real gateways in one process, on 11 shared cores, at 31 µs a request. Bursts now get only the places that one commit needs. A second such run gave 32 and 132 ms, so that gain is not shown, and neither is the aim of 50 ms to the venue. An answer passes the log twice, and an order once.
 
-**Slow commits.** On real processes that were starved of cores, a surge to 60,000 a second left strategies without a new order for up to 3.6 s, though no login dropped and the second after it was normal. The head of a long line is just young enough for the intake, and then dies in the log if a commit takes longer than its margin. With commits of 50 ms, simulated, 2,573 of 4,096 places carried an order that went out. The margin now includes the last commit and the login's delay, and all 4,096 do. Whether that was the whole cause of the real silence is not known.
+**Slow commits.** On real processes that were starved of cores, a surge to 60,000 a second left strategies without a new order for up to 3.6 s, though no login dropped and the second after it was normal. The head of a long line is just young enough for the intake, and then dies in the log if a commit takes longer than its margin. With commits of 50 ms, simulated, 2,573 of 4,096 places carried an order that went out. The margin now includes the last commit and the login's delay, and all 4,096 do in the same 400 ms. That is the best case: from 0.4 s into the overload, five spans in a row had 3,158 to 4,096, and with a flood of hedges beside it 2,886 to 3,584. What wastes the rest was not traced.
+
+**The silence remains.** With that margin, a second real surge still left strategies without a new order for up to 3.9 s, at 14,000 requests a second. I guessed that a strategy which only quotes spends its few turns on ending expired intents, and made a turn last until it proposes one. In simulation every strategy got orders through with and without that, and the rate was no better. One real run with it carried about 30,000 a second on a quieter host, and its longest silence was 2.2 s. That proves nothing, so the change was dropped. The workers waited for cores in all three runs, and may have been late themselves.
 
 ## Limits
 
