@@ -36,4 +36,4 @@ In one run of the lab on 11 cores, the gateway's methods were optimized before t
 of types that had held in the warm-up. `ReportMapping.decode` and `Router.handle` were compiled again within 5 s. With two members in one JVM,
 `-XX:-UseTypeSpeculation` cut such discards from 67 to 17, and the thread's time stayed within 5%. Log nodes now have that option.
 
-A cold open was not played after these changes.
+A new cluster that opened at 4,000 requests a second on 11 cores then let none of 51,987 intents expire, in one run. Nothing shows that the warm-up is the cause.
