@@ -23,6 +23,7 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Two copies before anything is deleted](two-copies-before-deleting.md)
 - [What outlasts the log, and checking a copy of it](what-outlasts-the-log.md)
 - [Foreseeing a link to the witness that is too thin](forecasting-the-witness-link.md)
+- [Frames through shared memory, and fewer for standbys](frames-through-shared-memory.md)
 
 ## Emitting and failover
 
@@ -90,6 +91,10 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Summaries of a large book](summaries-of-a-large-book.md)
 - [What proves an order's end](what-proves-an-orders-end.md)
 - [A FIX venue for high rates](a-fix-venue-for-high-rates.md)
+- [Whole books after an overload, a loss or a restart](feed-recovery.md)
+- [A firm's own feed, and FIX market data](feeds-without-shared-numbers.md)
+- [Several feeds in one lane](several-feeds.md)
+- [Trading on when a site falls silent at a FIX venue](trading-on-at-a-silent-site.md)
 
 ## Speed
 
@@ -118,6 +123,11 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Pages, instructions and pauses of a worker](pages-and-pauses.md)
 - [The start of a command](start-of-a-command.md)
 - [The baseline of the FIX path, and where its time goes](baseline-of-the-fix-path.md)
+- [Cheap deliveries](cheap-deliveries.md)
+- [A faster feed handler](feed-speed.md)
+- [Resting orders as records](orders-as-records.md)
+- [The gateway's thread](the-gateways-thread.md)
+- [Turns under overload](turns-under-overload.md)
 
 ## Operating
 

@@ -649,3 +649,10 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [`resume '*'` waited for each strategy in turn (US6)](us6-resume-waited-for-each-strategy.md)
 - [Unseen intents were acknowledged, and four smaller slips (WB12, WB15, WB17, WB19)](wb12-the-dashboards-other-slips.md)
 - [The lab took the venue's record too early](the-lab-took-the-record-too-early.md)
+- [A long replay used up a low disk's reserve](a-long-replay-used-up-the-reserve.md)
+- [The checker dated a rejection by a request at another venue](a-rejection-dated-by-another-venue.md)
+- [Old quotes were dated as new after a loss](quotes-redated-after-a-loss.md)
+- [A feed that came back left emptied sides standing](rejoined-feed-kept-emptied-sides.md)
+- [Rights bounced between the sites after the close](rights-bounced-after-the-close.md)
+- [The audit cut off a reader of the stream that was catching up](the-audit-cut-off-a-reader-that-was-catching-up.md)
+- [Five flaws that showed once a feed handler waited for snapshots](what-snapshots-found-in-the-feed.md)
