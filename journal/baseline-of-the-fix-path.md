@@ -81,3 +81,19 @@ shows that they are not all the host's. They must shrink before a p99 near the f
 
 Against a stand-in, for 10 s with a million ticks a second, one venue answered 99,987 of 100,000 requests a second (round trip p50 0.12 ms,
 p99 13 ms) and 149,997 of 150,000 (0.19 and 85 ms). [Its entry](a-fix-venue-for-high-rates.md) has more.
+
+## After the first speed work
+
+Each row is three short runs with new seeds, on a machine of 32 cores that ran nothing else. The lab's ITCH turn was 100 µs here, and 250 above.
+
+| Scenario | Commit | Withheld, s | Outcome |
+|---|---|---|---|
+| `open.toml` through FIX | `96fd7c67` | 208, 38, 14 | 168 to 259 requests a second. A tick took 124 to 281 ms to its leader at p50. |
+| `silent-site.toml` | `25f7012d` | 0.9, 2.5, 0.2 | The same collapse on a quiet host, so the host was not the cause. The logins were back 80, 871 and 87 ms after the kill. The 871 led to `a73c9750`. |
+| `open.toml` through FIX | `cdd3d2c9` | 461, 352, 77 | 912, 1,855 and 2,977 a second. Only the last passed: p50 37 ms, of which 21 before the leader, and p99 266. |
+| `silent-site.toml`, with two threads for the lab's lines | `cdd3d2c9` | 260, 398, 29 | Collapsed before the fault. The logins were back after 201, 102 and 68 ms. |
+
+- The handler still takes 400 to 490 ns a message in the lab. The flat books halved the cost of deep books, but this scenario's flow has only best orders,
+  where they gained nothing. That was found late, since the handler's own benchmark began with deep books. Its sockets and its streams to the lanes are the next suspects, and one feed is still one thread.
+- The lab leaves only six cores for eight standbys and all compilers here, since the lines of its feed spin on four. In one run the standbys fell 8 s behind. Giving the lines two threads showed no gain while the handler was full, and was not kept.
+- The market opened 75 to 158 s after the start in the last six runs. A log node's compilers alone take about 45 s of those shared cores.

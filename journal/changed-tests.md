@@ -673,3 +673,43 @@ A second model read those two. The limit is above every seed's book, so the seed
 
 `TrailRoomScriptsTest.causesThatCannotBeCompletedAreCopiedAsTheyAre` failed once a shorter summary had moved the timing. The one missing cause was that of the last of 4,953 orders, which was accepted in the story's last milliseconds. The test now gives that order alone 100 ms more.
 A model that did not write the change found the old test wrong and the new one nearly as strict: only that order's cause can be late, and none can be lost. Two orders in flight at that moment would fail it for nothing again.
+
+## With the speed work, several feeds and the silent site
+
+A model that wrote none of these changes read every hunk that removes a line of a test, a check or a mutant, from `54e8b31e` on. It ran nothing for this review.
+
+### Looser than before
+
+| Change | Verdict |
+|---|---|
+| `Amendments.ofRejectedReplace`, the lab's checker (22f8d8d0) | **Looser than the design needs.** An early rejection passes if ANY login at any venue was lost between 200 ms before the cause and the next request, or a node waited 50 ms for a core. No planted breach tests the new excuse. It cannot hide a lost or doubled order, only a replace that was needlessly rejected and reported. Accept, and narrow it to the order's own login as the audit does. |
+| `tools/audit/amendments.py` (22f8d8d0) | Looser by exactly the new behaviour: the order's own login, with a planted breach. Accept. guarantees.md must say that a change is rejected at once on a lost login. |
+| sim `FixCheck.isJustified` (22f8d8d0) | Looser with `cross_cancel`: any replace that was EVER sent for an order now justifies a cancel of the gateway's own, even an accepted one with no login lost. A wrongly cancelled replaced order would pass in half the FIX seeds; the other half still catch it. Accept for now; it should ask for a replace that was rejected unsent. |
+| `LateTakeoverTest`, restart case (b657374b) | The cap of an open bug rose from 100 to 150, and now binds six seeds. Looser for seed 1. Its worst case also rose, from 111 to 125 by the author's figures, which nobody has explained. Accept only with that said in changed-tests.md. The other two cases are stricter. |
+| The audit's storms draw `takeover`, `cross_cancel`, `drop_copy` | Wider overall, but the `--release` set's storms that once failed (999041-6, 990003) keep their faults and may now meet a kinder venue. Those seeds should keep the plain, busy venue. |
+| `FixPlan.draw` | Each `--fix` seed is another story now, and only 1 in 12 has the plain venue (busy, no cross cancel, no copy). Earlier "seed N" citations in the journal no longer reproduce. |
+| sim `FixClusterTest` | Now runs FIX market data on handlers. As strict for new clusters; upgraded clusters keep data in the gateway's log, and this test no longer covers that. |
+| `ModulesTest` | Allows two new edges (feed -> adapter, gateway -> feed). |
+| `FeedBooksTest`, `FixTermsTest` | Drop the refusals of several feeds and of ITCH with two venues, which now work. Right. |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| `Amendments` dates a rejection by its own venue (41f4a0e9) | Right: P3 holds only within a venue. The same with one venue. |
+| `tools/audit/logins.py` leaves out `COPY` logins | Right. |
+| `LogonTest` (waits for the order's arrival), `SessionTest` (waits for both ResendRequests) | Only the waits changed; the assertions are the same. |
+| `FullDiskAtAFixVenueTest`, `PaperDayTest` | Stricter. Nobody knows which change mended the first, so keep FULL in the README. |
+| `FixValuesTest`, `BookPropertiesTest`, `RandomReports.checksum`, cli `FixClusterTest` | Stricter. |
+| `HealthTest`, `HaltAtAGatewayTest`, `NassauTest`, `ReferenceMarketTest`, both `Rig`s, `WorkerRig`, `CrowdedGatewayTest`, `StateStories`, `TakeoverTest`, `FullBookSettingTest`, `PasswordFileTest`, `MoldFeedTest`, `FirmSizeTest`, `ItchCluster`, `PlantedFixBreachesTest`, `SlowSweepTest` | New arguments or names only. |
+| Moved mutants (4 gateway, 3 cursor, GRANT_BEFORE_EXPIRY) | The same faults. |
+| The lab's ITCH turn of 100 us for 250, and GLIMPSE in lab clusters | A change of method in the product's favour: say so beside any before/after figure. |
+| `lease.pml` | Not reviewed. Its author reran 4 of 9 planted faults. |
+
+### After the first whole run of the checks
+
+| Change | Verdict |
+|---|---|
+| sim `EmitterCheck` (seed 590) | Accept, by reading; I did not replay seed 590. It only keeps the last good offset of the exchange's clock while that node is paused. The offset does not change in a pause, so a truly old order is still timed right, and the next echo sets it anew. |
+| The audit's `stream.py` (1da24014) | **Looser, and made after a failed run whose cause (both lanes still for 9 s) is not traced.** Up to 12 s of the end may now be missing where 2 s could. Skips, repeats and order before that point are judged as before, and it has planted breaches. Two gaps: the slowest flowing lane's cut-off applies to ALL lanes, so a lane that has truly stopped is excused beside a slow one (the journal's "a stream that has stopped fails as before" holds only if all stop); and it applies on quiet cores too. Accept only if changed-tests.md calls it looser and the 9 s stall is a known issue. Better: a cut-off for each lane, and only in a starved run. |
+| sim `OrderCheck`, and the release's storms (0817ba75) | Both of my objections above are met: only an unsent or rejected replace justifies an own cancel, and `--release` keeps the plain venue. |

@@ -21,3 +21,4 @@ Each file reports one round of testing, by models that had written none of the c
 - [Leads of the core](leads-of-the-core.md)
 - [Testing the fixes a fourth time](testing-the-fixes-a-fourth-time.md)
 - [A real firm's size, and the fixes of 0.6.0](size-and-the-fixes-of-0.6.0.md)
+- [The faster gateway, the silent site and the new feeds](the-faster-gateway-and-feeds.md)
