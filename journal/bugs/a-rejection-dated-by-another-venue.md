@@ -17,4 +17,8 @@ The gateway then rejects the replace once that intent has used half of the time 
 would call that a breach too. It was not loosened, since no run has shown the case.
 
 No other path was found by which the gateway rejects a replace of an order that it holds to be resting, apart from a close and a
-dialect's refusal. Neither was in that run. So the product was not changed, and the two breaches are explained by reasoning, not by their evidence.
+dialect's refusal. Neither was in that run. So the product was not changed.
+
+**The breach came back with the mended checker, so this is not the whole cause.** One of three short runs of `orders.toml` at `1620fe1f` (seed 824478, a quiet host) had it for one intent,
+probably in the first 0.1 s of a cold open. That evidence was not kept either. Two shorter runs that kept theirs did not show it. By then the gateway also rejected a change on a lost login at once,
+and a holder that stalls for 100 ms counts as lost. The checker excuses that only after a fault or a wait for a core. That is a guess. `explain` gives a rejection's reason, so the next step is to repeat cold opens with `--keep`.
