@@ -656,3 +656,4 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [Rights bounced between the sites after the close](rights-bounced-after-the-close.md)
 - [The audit cut off a reader of the stream that was catching up](the-audit-cut-off-a-reader-that-was-catching-up.md)
 - [Five flaws that showed once a feed handler waited for snapshots](what-snapshots-found-in-the-feed.md)
+- [The checker missed a fill that bore the same time as a replace](a-fill-at-the-same-time-as-a-replace.md)

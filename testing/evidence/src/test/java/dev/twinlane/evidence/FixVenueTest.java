@@ -105,7 +105,15 @@ class FixVenueTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4990, 100, ''", "4990, 60, ''", "4990, 61, P1", "4990, 101, P1", "3000, 60, P1"})
+  @CsvSource({
+    "4990, 100, ''",
+    "4990, 60, ''",
+    "4990, 61, P1",
+    "4990, 101, P1",
+    "3000, 60, P1",
+    "5000, 60, ''",
+    "5000, 59, P1"
+  })
   void aReplaceRestsLessByJustTheFillsOnItsWay(long filledMs, long rests, String broken)
       throws IOException {
     state(filledMs, 40, 60);

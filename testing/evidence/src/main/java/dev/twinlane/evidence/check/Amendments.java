@@ -141,7 +141,7 @@ public final class Amendments {
     if (!taken.accepted) {
       return "";
     }
-    List<State> earlier = order.states.stream().filter(s -> s.timeNs() < taken.timeNs).toList();
+    List<State> earlier = statesBefore(taken, order);
     long excess = taken.quantity - intent.quantity();
     long counted = excess + (earlier.isEmpty() ? 0 : earlier.get(earlier.size() - 1).filled());
     // The venue rests nothing for any total up to what has filled.
@@ -160,6 +160,21 @@ public final class Amendments {
     return excess > 0 && reactions.isLate(taken.timeNs, 0, trimmedNs(order, taken.timeNs, excess))
         ? "left " + excess + " shares too many resting, and they were not taken off in time"
         : "";
+  }
+
+  /** A venue gives one time to all that it reads together, so its record's order must decide. */
+  private static List<State> statesBefore(Taken replace, History order) {
+    List<State> states = order.states;
+    int older = (int) states.stream().filter(state -> state.timeNs() < replace.timeNs).count();
+    for (int i = Math.max(1, older);
+        i < states.size() && states.get(i).timeNs() == replace.timeNs;
+        i++) {
+      State state = states.get(i);
+      if (state.bought() == states.get(i - 1).bought() && state.leaves() == replace.quantity) {
+        return states.subList(0, i);
+      }
+    }
+    return states.subList(0, older);
   }
 
   /** Returns when requests had taken an excess off, or the order ended. A fill takes none off. */
