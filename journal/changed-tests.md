@@ -713,3 +713,6 @@ A model that wrote none of these changes read every hunk that removes a line of 
 | sim `EmitterCheck` (seed 590) | Accept, by reading; I did not replay seed 590. It only keeps the last good offset of the exchange's clock while that node is paused. The offset does not change in a pause, so a truly old order is still timed right, and the next echo sets it anew. |
 | The audit's `stream.py` (1da24014) | **Looser, and made after a failed run whose cause (both lanes still for 9 s) is not traced.** Up to 12 s of the end may now be missing where 2 s could. Skips, repeats and order before that point are judged as before, and it has planted breaches. Two gaps: the slowest flowing lane's cut-off applies to ALL lanes, so a lane that has truly stopped is excused beside a slow one (the journal's "a stream that has stopped fails as before" holds only if all stop); and it applies on quiet cores too. Accept only if changed-tests.md calls it looser and the 9 s stall is a known issue. Better: a cut-off for each lane, and only in a starved run. |
 | sim `OrderCheck`, and the release's storms (0817ba75) | Both of my objections above are met: only an unsent or rejected replace justifies an own cancel, and `--release` keeps the plain venue. |
+
+`Amendments.statesBefore` counts a fill that the venue recorded ahead of a replace at the same time, after [a failed run](bugs/a-fill-at-the-same-time-as-a-replace.md). Another model read it, and found the old check wrong and the new one as strict.
+Both versions can raise a false alarm for two replaces of one order at one time, with a fill between them.
