@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.twinlane</groupId>
   <artifactId>twinlane</artifactId>
-  <version>0.6.0-SNAPSHOT</version>
+  <version>0.7.0-SNAPSHOT</version>
   <packaging>pom</packaging>
   <name>Twinlane</name>
   <description>Keeps live trading strategies running across two active data centers.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.twinlane</groupId>
     <artifactId>twinlane</artifactId>
-    <version>0.6.0-SNAPSHOT</version>
+    <version>0.7.0-SNAPSHOT</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>twinlane-backtest</artifactId>

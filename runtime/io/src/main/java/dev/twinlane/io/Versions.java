@@ -10,7 +10,7 @@ package dev.twinlane.io;
  */
 public record Versions(String release, int oldest, int newest) {
   /** What this build speaks. */
-  public static final Versions OWN = new Versions("0.6.0", 4, 5);
+  public static final Versions OWN = new Versions("0.7.0", 5, 6);
 
   /**
    * Returns the version under which a leader goes on. An existing log keeps its own where it can,
