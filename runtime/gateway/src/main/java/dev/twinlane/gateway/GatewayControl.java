@@ -11,6 +11,7 @@ import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.SymbolTable;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What an operator asks of either site's member of the gateway. Unless it says otherwise, a request
@@ -148,6 +149,8 @@ public sealed interface GatewayControl {
    * @param holder the site that has its socket, or empty
    * @param problem why it stopped or last lost its connection, or empty
    * @param failsHere whether this member has tried in vain since it was last open
+   * @param readUpToNs the time up to which all reports of an order login are in the gateway's log,
+   *     or 0 below {@link #READ_SINCE}
    */
   record LoginStatus(
       int venue,
@@ -161,7 +164,40 @@ public sealed interface GatewayControl {
       int unanswered,
       boolean hasOrders,
       boolean failsHere,
-      @Since(8) boolean forCopies) {
+      @Since(8) boolean forCopies,
+      @Since(9) long readUpToNs) {
+    public static final int READ_SINCE = 6;
+
+    /** Makes one that says nothing of how far it is read. */
+    public LoginStatus(
+        int venue,
+        String name,
+        boolean forData,
+        LoginStage stage,
+        String holder,
+        String problem,
+        long nextOutgoing,
+        long nextIncoming,
+        int unanswered,
+        boolean hasOrders,
+        boolean failsHere,
+        boolean forCopies) {
+      this(
+          venue,
+          name,
+          forData,
+          stage,
+          holder,
+          problem,
+          nextOutgoing,
+          nextIncoming,
+          unanswered,
+          hasOrders,
+          failsHere,
+          forCopies,
+          0);
+    }
+
     public boolean forOrders() {
       return !forData && !forCopies;
     }
@@ -174,9 +210,18 @@ public sealed interface GatewayControl {
   @Tag(30)
   record GetSymbols(long after) implements GatewayControl {}
 
-  /** Lists a symbol, or changes it. See {@link SymbolTable#refusal}. */
+  /**
+   * Lists or changes a symbol and some {@code others}, or none. See {@link SymbolTable#refusal}.
+   */
   @Tag(31)
-  record Relist(int symbol, Instrument instrument) implements GatewayControl {}
+  record Relist(int symbol, Instrument instrument, @Since(9) Map<Integer, Instrument> others)
+      implements GatewayControl {
+    public static final int OTHERS_SINCE = 6;
+
+    public Relist(int symbol, Instrument instrument) {
+      this(symbol, instrument, Map.of());
+    }
+  }
 
   @Tag(32)
   record Symbols(SymbolTable.News news) implements GatewayControl {}

@@ -1,5 +1,7 @@
 package dev.twinlane.wire;
 
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -57,6 +59,26 @@ public record SymbolTable(Map<Integer, Instrument> instruments) {
 
   public SymbolTable plus(int symbol, Instrument instrument) {
     return plus(new SymbolTable(Map.of(symbol, instrument)));
+  }
+
+  /** Returns its symbols in the order in which they were changed. */
+  public List<Map.Entry<Integer, Instrument>> inOrder() {
+    return instruments.entrySet().stream()
+        .sorted(Comparator.comparingLong(one -> one.getValue().lineage().revision()))
+        .toList();
+  }
+
+  /** Returns why a venue cannot take all of some changes, or empty. */
+  public String refusal(SymbolTable changes, int closedDay) {
+    SymbolTable table = this;
+    for (Map.Entry<Integer, Instrument> one : changes.inOrder()) {
+      String refusal = table.refusal(one.getKey(), one.getValue(), closedDay);
+      if (!refusal.isEmpty()) {
+        return refusal;
+      }
+      table = table.plus(one.getKey(), one.getValue());
+    }
+    return "";
   }
 
   /** Returns why a venue cannot take a change, or empty. A repeat is taken, to no effect. */

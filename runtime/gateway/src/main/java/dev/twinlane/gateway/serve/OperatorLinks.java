@@ -19,6 +19,7 @@ import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Site;
 import dev.twinlane.io.Versions;
 import dev.twinlane.wire.SymbolTable;
+import dev.twinlane.wire.VenueSymbols;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -48,7 +49,8 @@ public final class OperatorLinks implements LinkHandler {
   @Override
   public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
     GatewayControl request = GatewayControl.CODEC.decode(buffer, offset, length);
-    if (length > MAX_REQUEST_BYTES) {
+    int names = request instanceof GatewayControl.Relist change ? 1 + change.others().size() : 1;
+    if (length > MAX_REQUEST_BYTES * Math.min(names, VenueSymbols.MAX_VENUES)) {
       answer(link, "no order, login or symbol has so long a name");
     } else if (request instanceof GatewayControl.GetStatus) {
       answer(link, "");
@@ -61,8 +63,10 @@ public final class OperatorLinks implements LinkHandler {
           replica.current()
               ? new GatewayControl.Symbols(news)
               : new GatewayControl.Refused("it is in touch with no leader", true));
+    } else if (names > 1 && replica.state().version() < GatewayControl.Relist.OTHERS_SINCE) {
+      answer(link, "several symbols can change at once only after cluster finalize");
     } else if (request instanceof GatewayControl.Relist change) {
-      command(link, new Input.Relist(change.symbol(), change.instrument()));
+      command(link, new Input.Relist(change.symbol(), change.instrument(), change.others()));
     } else if (request instanceof GatewayControl.Vouch vouch) {
       answer(link, replica.log().vouch(vouch.moved()));
     } else if (request instanceof GatewayControl.Open && !knowsTheTime()) {
@@ -207,7 +211,10 @@ public final class OperatorLinks implements LinkHandler {
         login.requests.count(),
         login.hasOrders(),
         !holder.problem(login.name()).isEmpty(),
-        login.standing.isDropCopy);
+        login.standing.isDropCopy,
+        replica.state().version() < GatewayControl.LoginStatus.READ_SINCE
+            ? 0
+            : login.hearing.readUpToNs());
   }
 
   private GatewayControl.LoginStatus status(FixSettings venue, String name, Feed feed) {

@@ -14,8 +14,10 @@ import dev.twinlane.io.Tag;
 import dev.twinlane.io.Versions;
 import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.SymbolTable;
 import dev.twinlane.wire.VenueMessage;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -330,7 +332,14 @@ public sealed interface Input {
     }
   }
 
-  /** Lists a symbol, or changes it. See {@link SymbolTable#refusal}. */
+  /**
+   * Lists or changes a symbol and some {@code others}, or none. See {@link SymbolTable#refusal}.
+   */
   @Tag(46)
-  record Relist(int symbol, Instrument instrument) implements Input {}
+  record Relist(int symbol, Instrument instrument, @Since(9) Map<Integer, Instrument> others)
+      implements Input {
+    public SymbolTable changes() {
+      return new SymbolTable(others).plus(symbol, instrument);
+    }
+  }
 }
