@@ -101,6 +101,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--probed", action="store_true", help="add probes, which check ticks and signals")
     add("--itch", action="store_true", help="the same, with the ticks through the feed handlers")
     add("--keep", action="store_true", help="keep the runs that pass, too")
+    add("--judge-all", action="store_true", help="fail if busy cores left a run's progress unjudged")
     add("--only", metavar="GLOB", default="*", help="just the scenarios with such names")
     add("--shard", type=lambda text: _pair("/", text), metavar="I/N", default=(1, 1),
         help="every Nth scenario from the Ith, to share a set between machines")  # fmt: skip
@@ -133,12 +134,17 @@ def _short() -> list[Scenario]:
     scenarios += [s for s in takeovers(slow, STORM_TICKS_PER_SECOND) if s.name == SHORT_TAKEOVER]
     scenarios = [replace(s, grace=SHORT_GRACE_S) for s in scenarios] + [*untimed(slow, ticks // 5)]
     scenarios = [replace(s, cores=SHORT_CORES) for s in scenarios]
-    if _has_cores():
-        more = [operated(seed, quick, ticks) for seed in QUICK_OPERATED]
-        more += [_demanding(s) for s in systematic(quick, ticks) if s.name in QUICK_SET]
-        more.insert(0, venue_storm(slow, STORM_TICKS_PER_SECOND))
-        scenarios += [replace(s, grace=SHORT_GRACE_S) for s in more]
-    return scenarios
+    return scenarios + (_quick() if _has_cores() else [])
+
+
+def _quick() -> list[Scenario]:
+    """The part of the short set that needs many cores."""
+    slow, quick = {"failure_timeout": "500ms"}, {"failure_timeout": "40ms"}
+    ticks = SHORT_TICKS_PER_SECOND
+    scenarios = [venue_storm(slow, STORM_TICKS_PER_SECOND)]
+    scenarios += [operated(seed, quick, ticks) for seed in QUICK_OPERATED]
+    scenarios += [_demanding(s) for s in systematic(quick, ticks) if s.name in QUICK_SET]
+    return [replace(s, grace=SHORT_GRACE_S) for s in scenarios]
 
 
 def _demanding(scenario: Scenario) -> Scenario:
@@ -252,8 +258,15 @@ def main() -> int:
                 parser.error("no scenario: name a set, such as --short, --systematic or --seeds")
             results = runner.run_all(scenarios, options.out, options.jobs, options.keep)
             print(runner.summary(results))
+            if options.short and not _has_cores():
+                names = ", ".join(scenario.name for scenario in _quick())
+                print(f"Left to `python3 -m tools.check --large` on a larger machine: {names}.")
+            unjudged = sum(bool(result.starved or result.withheld) for result in results)
+            print(f"Not judged for progress, since cores were busy: {unjudged} of {len(results)} runs.")
             shortfalls = runner.shortfalls(results, least := _least(options))
             shortfalls += runner.self_starved(results) if least and _has_cores() else []
+            if options.judge_all and unjudged:
+                shortfalls.append("Every run had to be judged. Use a quieter machine.")
             if shortfalls:
                 print("\n".join(shortfalls))
                 return 1

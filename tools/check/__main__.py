@@ -14,23 +14,27 @@ from contextlib import contextmanager
 from dataclasses import replace
 
 from . import java, jobs
-from .jobs import OUT, ROOT, Job, Result
+from .jobs import OUT, ROOT, Job, Kind, Result
 
 PYTHON = sys.executable
 SEEDS = 2000
 FIX_SEEDS = 100
-MUTANTS_FROM_CORES = 16
+MUTANTS_FROM_CORES = 8
+LARGE_CORES = 32
 RELEASE_CORES = 6
 # These judge how soon a cold cluster trades, so they do not run beside the seeds.
 JUDGE_DELAYS = ("LabTest", "bench.MainTest")
 # Its modules wait for each other, so as a patient job it would end last.
-LINT = Job("lint", [PYTHON, "-m", "tools.check.lint"])
+LINT = Job("lint", [PYTHON, "-m", "tools.check.lint"], kind=Kind.LIGHT)
+AUDIT = [PYTHON, "-m", "tools.audit", "run", "--short", "--out", f"{OUT}/audit"]
 
 
 def _parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(prog="python3 -m tools.check", description=__doc__)
     add = parser.add_argument
     add("--all", action="store_true", help="also the seeds, mutants, release, audit and demo")
+    add("--large", action="store_true",
+        help=f"just the audit, which must judge every run; needs {LARGE_CORES} quiet cores")  # fmt: skip
     add("--only", metavar="GLOB", nargs="+", default=["*"], help="just the test classes and jobs so named")
     add("--quick", action="store_true", help="leave out the format check and lint")
     add("--record", action="store_true", help="save the times that put the longest jobs first")
@@ -40,19 +44,26 @@ def _parser() -> argparse.ArgumentParser:
 def _python_tests() -> Iterator[Job]:
     for tool in ("audit", "check", "drill", "mutants"):
         command = [PYTHON, "-m", "unittest", "discover", "-s", f"tools/{tool}", "-t", "."]
-        yield Job(f"tools.{tool}", command, patient=True)
-    yield Job("tools.soak", [PYTHON, "-m", "unittest", "discover", "tools/soak"], patient=True)
+        yield Job(f"tools.{tool}", command, kind=Kind.PATIENT)
+    yield Job("tools.soak", [PYTHON, "-m", "unittest", "discover", "tools/soak"], kind=Kind.PATIENT)
+
+
+def _cores() -> int:
+    return len(os.sched_getaffinity(0))
 
 
 def _seeds_and_mutants() -> Iterator[Job]:
-    sim = ["env", f"JDK_JAVA_OPTIONS={java.shared_jvm_cores()}", "./twinlane", "sim"]
-    yield Job("seeds", [*sim, "--seeds", f"1..{SEEDS}"], patient=True)
-    yield Job("fix-seeds", [*sim, "--seeds", f"1..{FIX_SEEDS}", "--fix"], patient=True)
+    def patient(name: str, command: list[str]) -> Job:
+        return Job(name, command, kind=Kind.PATIENT, heap_gb=java.HEAP_GB)
+
+    options = " ".join(java.simulator_options(java.HEAP_GB))
+    sim = ["env", f"JDK_JAVA_OPTIONS={options}", "./twinlane", "sim"]
+    yield patient("seeds", [*sim, "--seeds", f"1..{SEEDS}"])
+    yield patient("fix-seeds", [*sim, "--seeds", f"1..{FIX_SEEDS}", "--fix"])
     # The queue runs each mutant's test on the real code, so the tool need not.
     hunt = ["--no-build", "--tests-pass", "--cores", "4"]
-    many_cores = len(os.sched_getaffinity(0)) >= MUTANTS_FROM_CORES
-    command = [PYTHON, "-m", "tools.mutants", *(hunt if many_cores else ["--check"])]
-    yield Job("mutants", command, patient=True)
+    hunts = _cores() >= MUTANTS_FROM_CORES
+    yield patient("mutants", [PYTHON, "-m", "tools.mutants", *(hunt if hunts else ["--check"])])
 
 
 def _release() -> Iterator[Job]:
@@ -70,7 +81,7 @@ def _release() -> Iterator[Job]:
 
 def _timed() -> Iterator[Job]:
     """These judge delays, so nothing runs beside one."""
-    yield Job("audit", [PYTHON, "-m", "tools.audit", "run", "--short", "--out", f"{OUT}/audit"])
+    yield Job("audit", AUDIT)
     yield Job("demo", ["./twinlane", "demo"])
 
 
@@ -114,14 +125,28 @@ def _check(options: argparse.Namespace) -> list[Result]:
     if options.all:
         with _step("Faults on real processes"):
             results += jobs.run_all(replace(job, cores=RELEASE_CORES) for job in later)
-            cores = len(os.sched_getaffinity(0))
-            results += jobs.run_all(replace(job, cores=cores) for job in chosen(_timed()))
+            results += jobs.run_all(replace(job, cores=_cores()) for job in chosen(_timed()))
     return results
 
 
+def _left_out(results: list[Result]) -> Iterator[str]:
+    """Says what this machine was too small or too busy to check."""
+    for result in results:
+        if result.job.name == "mutants" and _cores() < MUTANTS_FROM_CORES:
+            yield f"Mutants: none was run, since that takes {MUTANTS_FROM_CORES} cores."
+        elif result.job.name == "audit":
+            printed = result.output.read_text(encoding="utf-8", errors="replace").splitlines()
+            yield from (f"Audit: {line}" for line in printed if line.startswith(("Left ", "Not judged")))
+
+
 def main() -> int:
-    options = _parser().parse_args()
+    parser = _parser()
+    options = parser.parse_args()
     shutil.rmtree(OUT, ignore_errors=True)
+    if options.large:
+        if _cores() < LARGE_CORES:
+            parser.error(f"--large needs {LARGE_CORES} cores, and this process has {_cores()}")
+        return subprocess.run([*AUDIT, "--judge-all"], cwd=ROOT).returncode
     with _step("All"):
         with _step("The build"):
             if not _build():
@@ -129,6 +154,8 @@ def main() -> int:
         results = _check(options)
     if options.record:
         jobs.record(results)
+    for line in _left_out(results):
+        print(line)
     failed = [result.job.name for result in results if not result.passed]
     print(f"{len(results) - len(failed)} of {len(results)} jobs passed.", *failed, sep="\nFAIL ")
     tests = java.count_tests(results)

@@ -8,10 +8,10 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
-from .jobs import ROOT, Job, Result
+from .jobs import ROOT, Job, Kind, Result, usual_seconds
 
 CLASS_PATH_FILE = "target/test.classpath"
-# Their tests use no real clock, socket or process. Any other module's get cores of their own.
+# Their tests use no real clock, socket or process. So a module's classes can share a JVM.
 PATIENT_MODULES = {
     "runtime/api", "runtime/io", "runtime/wire", "runtime/log", "runtime/trail", "runtime/engine",
     "runtime/node", "runtime/gateway", "runtime/adapter",
@@ -22,8 +22,13 @@ PATIENT_MODULES = {
 TEST_CLASS = re.compile(r"Test\w*|\w*(Test|Tests|TestCase)")
 PACKAGE = "dev.twinlane."
 SIMULATOR = ROOT / "testing/sim"
-SHARED_JVMS = 3
-SHARED_JVM_THREADS = 6
+SIMULATOR_THREADS = 6
+# A class that ends sooner starts no cluster.
+LIGHT_S = 12
+# Its tests mostly wait for nodes, so the optimizing compiler would take half of their CPU time.
+QUICKLY_COMPILED = ROOT / "ops/cli"
+HEAP_GB = 3
+SIMULATOR_HEAP_GB = 10
 
 
 def build(*options: str) -> list[str]:
@@ -47,32 +52,50 @@ def libraries(module: Path) -> str:
 
 
 def test_jobs(wanted: Callable[[str], bool]) -> Iterator[Job]:
-    """Gives each wanted class a job, but for the simulator's, which share a few."""
+    """Gives each wanted class a job, but a patient module's classes share one.
+
+    Compiling the product takes a JVM longer than running most of those classes.
+    """
     for sources in sorted(ROOT.glob("*/*/src/test/java")):
         module = sources.parents[2]
         classes = [name for name in _test_classes(sources) if wanted(name)]
+        if module.relative_to(ROOT).as_posix() not in PATIENT_MODULES:
+            yield from (_clocked_job(module, name) for name in classes)
+            continue
         # A fuzzed seed may exhaust the heap or never end, which must fail no other class.
-        shared = [name for name in classes if module == SIMULATOR and "Fuzz" not in name]
-        for index in range(min(SHARED_JVMS, len(shared))):
-            yield _shared_job(f"sim.part{index + 1}", shared[index::SHARED_JVMS])
-        patient = module.relative_to(ROOT).as_posix() in PATIENT_MODULES
-        options = ["-XX:ActiveProcessorCount=2", "-XX:+UseSerialGC"] if patient else []
-        for name in classes:
-            if name not in shared:
-                yield Job(name, _launcher(module, options, [name]), module, patient)
+        yield from (_patient_job(module, name, [name]) for name in classes if "Fuzz" in name)
+        shared = [name for name in classes if "Fuzz" not in name]
+        if shared and module == SIMULATOR:
+            yield _simulator_job(shared)
+        elif shared:
+            yield _patient_job(module, module.name, shared)
 
 
-def shared_jvm_cores() -> str:
-    """Returns the option that sizes a JVM whose threads simulate many clusters."""
-    return f"-XX:ActiveProcessorCount={min(SHARED_JVM_THREADS, len(os.sched_getaffinity(0)))}"
+def simulator_options(heap_gb: int) -> list[str]:
+    """Returns the options that size a JVM whose threads simulate many clusters."""
+    threads = min(SIMULATOR_THREADS, len(os.sched_getaffinity(0)))
+    return [f"-XX:ActiveProcessorCount={threads}", f"-Xmx{heap_gb}g"]
 
 
-def _shared_job(name: str, classes: list[str]) -> Job:
-    """Compiling the simulator takes a JVM longer than running most of its test classes."""
-    options = [shared_jvm_cores(), "-XX:+UseParallelGC"]
+def _clocked_job(module: Path, name: str) -> Job:
+    kind = Kind.LIGHT if usual_seconds(name) < LIGHT_S else Kind.CLUSTER
+    options = [f"-Xmx{HEAP_GB}g"]
+    if kind is Kind.CLUSTER and module == QUICKLY_COMPILED:
+        options.append("-XX:TieredStopAtLevel=1")
+    return Job(name, _launcher(module, options, [name]), module, kind)
+
+
+def _patient_job(module: Path, name: str, classes: list[str]) -> Job:
+    options = ["-XX:ActiveProcessorCount=2", "-XX:+UseSerialGC", f"-Xmx{HEAP_GB}g"]
+    return Job(name, _launcher(module, options, classes), module, Kind.PATIENT, heap_gb=HEAP_GB)
+
+
+def _simulator_job(classes: list[str]) -> Job:
+    options = [*simulator_options(SIMULATOR_HEAP_GB), "-XX:+UseParallelGC", "-XX:MaxNewSize=2g"]
     options += ["-Djunit.jupiter.execution.parallel.enabled=true"]
     options += ["-Djunit.jupiter.execution.parallel.mode.default=concurrent"]
-    return Job(name, _launcher(SIMULATOR, options, classes), SIMULATOR, patient=True)
+    command = _launcher(SIMULATOR, options, classes)
+    return Job(SIMULATOR.name, command, SIMULATOR, Kind.PATIENT, heap_gb=SIMULATOR_HEAP_GB)
 
 
 def _test_classes(sources: Path) -> Iterator[str]:

@@ -10,11 +10,11 @@ from pathlib import Path
 from unittest import mock
 
 from . import java, jobs
-from .jobs import Job, Result
+from .jobs import Job, Kind, Result
 
 
-def python(name: str, code: str, patient: bool = False) -> Job:
-    return Job(name, [sys.executable, "-c", code], patient=patient)
+def python(name: str, code: str, kind: Kind = Kind.CLUSTER) -> Job:
+    return Job(name, [sys.executable, "-c", code], kind=kind)
 
 
 class JobsTest(unittest.TestCase):
@@ -53,9 +53,25 @@ class JobsTest(unittest.TestCase):
 
     def test_jobs_of_every_width_and_patient_ones_are_all_reported(self) -> None:
         wide = replace(python("wide", "exit(1)"), cores=6)
-        results = jobs.run_all([wide, python("narrow", ""), python("patient", "exit(1)", True)])
-        passed = [(r.job.name, r.passed) for r in results]
-        self.assertCountEqual(passed, [("wide", False), ("narrow", True), ("patient", False)])
+        beside = [python("patient", "exit(1)", Kind.PATIENT), python("light", "", Kind.LIGHT)]
+        results = jobs.run_all([wide, python("narrow", ""), *beside])
+        passed = {r.job.name: r.passed for r in results}
+        self.assertEqual(passed, {"wide": False, "narrow": True, "patient": False, "light": True})
+
+    def test_jobs_whose_heaps_do_not_fit_together_take_turns(self) -> None:
+        code = f"import os, time; os.mkdir({str(self.out / 'heap')!r}); time.sleep(0.2);"
+        code += f"os.rmdir({str(self.out / 'heap')!r})"
+        large = replace(python("", code, Kind.PATIENT), cores=1, heap_gb=jobs.PATIENT_HEAPS_GB // 2 + 1)
+        results = jobs.run_all(replace(large, name=name) for name in "abc")
+        self.assertEqual([r.passed for r in results], [True] * 3)
+
+    def test_every_test_class_runs_once_with_a_capped_heap(self) -> None:
+        with mock.patch.object(java, "libraries", return_value=""):
+            commands = [job.command for job in java.test_jobs(lambda name: True)]
+        selected = [a.rpartition(".")[2] for c in commands for a in c if a.startswith("--select-class")]
+        sources = jobs.ROOT.glob("*/*/src/test/java/**/*Test.java")
+        self.assertCountEqual([name for name in selected if name.endswith("Test")], [s.stem for s in sources])
+        self.assertTrue(all(any(a.startswith("-Xmx") for a in command) for command in commands))
 
     def test_the_launchers_counts_are_summed(self) -> None:
         says = "print('[    3 tests successful      ]\\n[    1 containers failed ]')"

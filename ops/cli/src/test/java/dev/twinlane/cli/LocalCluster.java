@@ -187,6 +187,24 @@ final class LocalCluster implements AutoCloseable {
     if (new ProcessBuilder("sh", "-c", command).start().waitFor() != 0) {
       throw new IOException(node + " has ended, and said: " + Files.readString(output(node)));
     }
+    while (signal.equals("STOP") && !hasStopped(nodes.get(node))) {
+      Thread.sleep(5);
+    }
+  }
+
+  /** One thread takes the signal, and each of the others runs on until it gets a core. */
+  private static boolean hasStopped(Process node) throws IOException {
+    try (Stream<Path> threads = Files.list(Path.of("/proc/" + node.pid() + "/task"))) {
+      return threads.allMatch(LocalCluster::hasStopped);
+    }
+  }
+
+  private static boolean hasStopped(Path thread) {
+    try {
+      return Files.readString(thread.resolve("status")).contains("T (stopped)");
+    } catch (IOException ended) {
+      return true;
+    }
   }
 
   void powerOff(String node) throws IOException {
