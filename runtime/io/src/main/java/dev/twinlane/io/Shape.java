@@ -273,7 +273,33 @@ final class Shape {
         value -> Math.max(former.before(), versionFor(value)));
   }
 
+  /** The same bytes as {@link #map} gives, with no object for each entry. */
+  @SuppressWarnings("unchecked")
+  private static Shape amounts() {
+    return new Shape(
+        (value, buffer, at) -> {
+          Amounts amounts = Amounts.of((Map<Integer, Long>) value);
+          int next = putInt(buffer, at, amounts.size());
+          for (int i = 0; i < amounts.size(); i++) {
+            next =
+                Layout.putLong(buffer, putInt(buffer, next, amounts.keyAt(i)), amounts.amountAt(i));
+          }
+          return next;
+        },
+        input -> {
+          int count = input.nextCount();
+          Amounts.Builder amounts = new Amounts.Builder(count);
+          for (int i = 0; i < count; i++) {
+            amounts.put(input.nextInt(), input.nextLong());
+          }
+          return amounts.build();
+        });
+  }
+
   private static Shape map(Type[] arguments, int version) {
+    if (arguments[0] == Integer.class && arguments[1] == Long.class) {
+      return amounts();
+    }
     Shape key = of(arguments[0]);
     Shape value = of(arguments[1], version);
     return new Shape(

@@ -6,6 +6,7 @@ import static dev.twinlane.wire.Handling.Origin.WORKER;
 import static dev.twinlane.wire.Handling.Replicas.NONE;
 import static dev.twinlane.wire.Handling.Replicas.ONE;
 
+import dev.twinlane.io.Amounts;
 import dev.twinlane.io.Since;
 import dev.twinlane.io.Tag;
 import java.util.List;
@@ -108,6 +109,11 @@ public sealed interface LimitEntry extends Entry {
       long dayPnl,
       @Since(6) List<Position> positions)
       implements LimitEntry {
+    public Usage {
+      used = Amounts.of(used);
+      wanted = Amounts.of(wanted);
+    }
+
     public Usage(
         int strategy,
         long position,

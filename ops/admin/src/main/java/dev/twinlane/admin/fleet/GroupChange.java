@@ -158,8 +158,9 @@ final class GroupChange {
                         .anyMatch(now -> now.equals(left.with(now.lossStop()))));
   }
 
-  private GroupChange checked() {
+  private GroupChange checked() throws IOException {
     PolicyCheck.check(policy(""));
+    ShareCount.checkPolicy(roster, before.policy(), policy(""));
     return this;
   }
 

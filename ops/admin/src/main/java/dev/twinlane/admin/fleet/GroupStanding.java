@@ -105,6 +105,12 @@ public final class GroupStanding {
     return new GroupStanding(views(operator, leaders, timeout), Map.of());
   }
 
+  /** Asks for the policy, which comes with the first page. */
+  static LimitEntry.Policy policyOf(Operator operator, Duration timeout) throws IOException {
+    String leader = operator.provenLeader(LimitEntry.Policy.LANE, timeout);
+    return page(operator, leader, 0, timeout).policy().orElseThrow();
+  }
+
   private static List<LimitMessage.View> views(
       Operator operator, List<String> endpoints, Duration timeout) throws IOException {
     return Parallel.map(endpoints, endpoint -> view(operator, endpoint, timeout));
@@ -112,16 +118,18 @@ public final class GroupStanding {
 
   private static LimitMessage.View view(Operator operator, String endpoint, Duration timeout)
       throws IOException {
-    LimitMessage.View view = null;
-    while (view == null || !view.page().isLast()) {
-      var look =
-          new LimitMessage.Look(0, LimitEntry.Round.FIRST, view == null ? 0 : view.page().next());
-      var page =
-          (LimitMessage.View)
-              operator.ask(endpoint, LimitMessage.SERVICE, LimitMessage.CODEC, look, timeout);
-      view = view == null ? page : view.plus(page);
+    LimitMessage.View view = page(operator, endpoint, 0, timeout);
+    while (!view.page().isLast()) {
+      view = view.plus(page(operator, endpoint, view.page().next(), timeout));
     }
     return view;
+  }
+
+  private static LimitMessage.View page(
+      Operator operator, String endpoint, int from, Duration timeout) throws IOException {
+    var look = new LimitMessage.Look(0, LimitEntry.Round.FIRST, from);
+    return (LimitMessage.View)
+        operator.ask(endpoint, LimitMessage.SERVICE, LimitMessage.CODEC, look, timeout);
   }
 
   public LimitEntry.Policy policy() {

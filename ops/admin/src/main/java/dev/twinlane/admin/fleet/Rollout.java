@@ -94,6 +94,7 @@ final class Rollout {
     if (steps.size() > 1) {
       checkRoom();
     }
+    ShareCount.checkSteps(roster, steps);
     if (GrowthCheck.isIn(steps)) {
       GrowthCheck.checkRoom(roster.layout(), steps);
     }

@@ -13,7 +13,7 @@ import dev.twinlane.wire.Deployment;
  * refused: a change that makes a deployment no larger, such as a pause, always fits.
  */
 public final class LaneRoom {
-  static final int MAX_STRATEGIES = 16_384;
+  public static final int MAX_STRATEGIES = 16_384;
   public static final long MAX_BYTES = 16 << 20;
 
   /** Leaves room for the rest of an entry, whose operator's name is its longest part. */

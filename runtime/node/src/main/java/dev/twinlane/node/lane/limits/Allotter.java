@@ -1,6 +1,5 @@
 package dev.twinlane.node.lane.limits;
 
-import dev.twinlane.io.Background;
 import dev.twinlane.io.Environment;
 import dev.twinlane.node.lane.state.GroupStake;
 import dev.twinlane.node.lane.state.LaneState;
@@ -12,7 +11,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
 
 /**
  * Moves shares between the strategies of all lanes. The leader of {@link LimitEntry.Policy#LANE}
@@ -27,16 +25,19 @@ public final class Allotter {
 
   private static final long SILENT_AFTER_NS = 1_000_000_000;
 
-  private record Plan(List<LimitEntry.Share> shares, List<RiskGroup> judged) {}
+  private record Plan(List<LimitEntry.Share> shares, List<RiskGroup> judged, boolean leavesSome) {}
 
   private final Environment environment;
   private final LaneState state;
   private final LimitAppender limitAppender;
   private final List<LaneLine> lanes = new ArrayList<>();
-  private final Supplier<Background> background;
+  private final SingleJob division;
 
   /** Only the background uses it, but for its policy. */
   private Membership membership = new Membership(LimitEntry.Policy.EMPTY);
+
+  /** Only the background uses it. */
+  private UnsettledMeasures unsettled = new UnsettledMeasures();
 
   /**
    * The last policy that stopped a group. It is offered again, since the log may have had no room.
@@ -47,19 +48,19 @@ public final class Allotter {
   private final Map<Integer, Long> owingSinceNs = new HashMap<>();
 
   private long dividedAtNs;
-  private boolean dividing;
+  private boolean someWait;
   private boolean ended;
   private long lookAtNs;
 
   Allotter(
       Environment environment,
-      Supplier<Background> background,
+      SingleJob division,
       List<LaneLinks> links,
       LaneState state,
       LimitAppender limitAppender,
       long term) {
     this.environment = environment;
-    this.background = background;
+    this.division = division;
     this.state = state;
     this.limitAppender = limitAppender;
     for (LaneLinks toLane : links) {
@@ -77,8 +78,9 @@ public final class Allotter {
       limitAppender.adopt(stop);
     }
     // Until a lane has answered there is nothing to divide, and a new leader has more urgent work.
-    if (!dividing
+    if (division.isFree()
         && (hasNews()
+            || someWait
             || (!owingSinceNs.isEmpty() && nowNs - dividedAtNs >= SILENT_AFTER_NS)
             || (dividedAtNs != 0 && membership.policy.number() != policy.number()))) {
       divide(policy, nowNs);
@@ -106,19 +108,19 @@ public final class Allotter {
   private void divide(LimitEntry.Policy policy, long nowNs) {
     if (membership.policy.number() != policy.number()) {
       membership = new Membership(policy);
+      unsettled = new UnsettledMeasures();
     }
     Membership groups = membership;
+    UnsettledMeasures measures = unsettled;
     List<GroupStake> stakes = new ArrayList<>();
     lanes.forEach(lane -> stakes.addAll(lane.takeStock()));
     boolean heardAll = lanes.stream().allMatch(lane -> lane.isKnownUnder(policy));
     boolean judges = lanes.stream().anyMatch(lane -> !lane.judgesLosses);
     Set<Integer> silent = silentAmong(stakes, nowNs);
     dividedAtNs = nowNs;
-    dividing = true;
-    background
-        .get()
-        .submit(
-            () -> plan(groups, stakes, silent, heardAll, judges), plan -> carryOut(policy, plan));
+    division.submit(
+        () -> plan(groups, measures, stakes, silent, heardAll, judges),
+        plan -> carryOut(policy, plan));
   }
 
   private Set<Integer> silentAmong(List<GroupStake> stakes, long nowNs) {
@@ -136,6 +138,7 @@ public final class Allotter {
 
   private static Plan plan(
       Membership groups,
+      UnsettledMeasures measures,
       List<GroupStake> stakes,
       Set<Integer> silent,
       boolean heardAll,
@@ -143,16 +146,20 @@ public final class Allotter {
     List<GroupBook> books = groups.books(stakes);
     boolean allBound =
         heardAll && stakes.stream().allMatch(stake -> stake.policy() == groups.policy.number());
+    List<LimitEntry.Share> moves =
+        ShareDivision.of(books, silent, allBound, measures.choose(stakes, silent, allBound));
+    measures.onMoves(moves);
     // The members that are not yet known may have gained what the others have lost.
     return new Plan(
-        ShareDivision.of(books, silent, allBound),
+        moves,
         allBound && judges
             ? books.stream().map(GroupBook::judged).toList()
-            : groups.policy.groups());
+            : groups.policy.groups(),
+        measures.someWait());
   }
 
   private void carryOut(LimitEntry.Policy policy, Plan plan) {
-    dividing = false;
+    someWait = plan.leavesSome;
     if (ended) {
       return;
     }

@@ -5,11 +5,14 @@ import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.node.lane.state.GroupStake;
 import dev.twinlane.wire.LimitEntry;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,13 +21,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class LaneLine implements LinkHandler {
   private static final long REPEAT_NS = 100_000_000;
+  private static final long ANSWER_PATIENCE_NS = 500_000_000;
 
   /** So that a round holds the lane's ticks up for well under a millisecond. */
   private static final int MOST_SHARES_A_ROUND = 256;
 
+  /** About a megabyte. Only a new limit on many positions moves so many. */
+  private static final int MOST_AMOUNTS_A_ROUND = 100_000;
+
   private final LaneLinks links;
 
   private final Map<Integer, GroupStake> stakes = new HashMap<>();
+
+  /** By member, when it got the look that it has yet to answer. */
+  private final Map<Object, Long> unanswered = new HashMap<>();
 
   private LimitMessage.Allot sent;
   private boolean committed;
@@ -83,11 +93,16 @@ final class LaneLine implements LinkHandler {
    * any of the shares. Returns whether it did.
    */
   boolean offer(LimitEntry.Policy policy, List<LimitEntry.Share> shares) {
-    List<LimitEntry.Share> own =
-        shares.stream()
-            .filter(share -> stakes.containsKey(share.strategy()))
-            .limit(MOST_SHARES_A_ROUND)
-            .toList();
+    List<LimitEntry.Share> own = new ArrayList<>();
+    int amounts = 0;
+    for (LimitEntry.Share share : shares) {
+      if (own.size() < MOST_SHARES_A_ROUND
+          && amounts < MOST_AMOUNTS_A_ROUND
+          && stakes.containsKey(share.strategy())) {
+        own.add(share);
+        amounts += share.amounts().size();
+      }
+    }
     Optional<LimitEntry.Policy> lacking =
         Optional.of(policy).filter(any -> policyNumber < policy.number());
     if (stockIsCertain
@@ -112,9 +127,21 @@ final class LaneLine implements LinkHandler {
           LimitMessage.CODEC.send(link, sent);
           repeatAtNs = nowNs + REPEAT_NS;
         }
-        LimitMessage.CODEC.send(link, look());
+        if (mayLook(link, nowNs)) {
+          LimitMessage.CODEC.send(link, look());
+        }
       }
     }
+  }
+
+  /**
+   * Each look can cost a page, so a member that is slow to answer is not asked again at once. Until
+   * the round is committed, no answer is to be expected.
+   */
+  boolean mayLook(Object member, long nowNs) {
+    unanswered.values().removeIf(askedNs -> nowNs - askedNs >= ANSWER_PATIENCE_NS);
+    boolean expectsAnswer = committed || partial != null;
+    return !expectsAnswer || unanswered.putIfAbsent(member, nowNs) == null;
   }
 
   LimitMessage.Look look() {
@@ -130,6 +157,7 @@ final class LaneLine implements LinkHandler {
   @Override
   public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
     if (LimitMessage.CODEC.decode(buffer, offset, length) instanceof LimitMessage.View view) {
+      unanswered.remove(link);
       onView(view);
     }
   }
@@ -154,7 +182,12 @@ final class LaneLine implements LinkHandler {
     policyNumber = view.policyNumber();
     strategies = view.strategies();
     judgesLosses = view.losses().isPresent();
-    for (GroupStake stake : view.stakes()) {
+    Set<Integer> sameShares = Set.copyOf(view.sameShares());
+    for (GroupStake shown : view.stakes()) {
+      GroupStake stake =
+          sameShares.contains(shown.strategy())
+              ? shown.withShares(Objects.requireNonNull(stakes.get(shown.strategy())).shares())
+              : shown;
       hasNews |= !stake.equals(stakes.put(stake.strategy(), stake));
     }
   }

@@ -45,6 +45,8 @@ public sealed interface LimitMessage {
    * @param policy only in the answer to a look from the start
    * @param strategies how many the lane has, with a stake or not
    * @param losses only if the lane is of a version that judges them itself
+   * @param sameShares the strategies whose stakes leave out their shares, since those have not
+   *     changed after the look's position
    */
   @Tag(3)
   record View(
@@ -58,8 +60,12 @@ public sealed interface LimitMessage {
       int strategies,
       List<GroupStake> stakes,
       @Since(6) Optional<LimitEntry.Losses> losses,
-      @Since(8) Page page)
+      @Since(8) Page page,
+      @Since(9) List<Integer> sameShares)
       implements LimitMessage {
+    /** The cluster version from which a view may leave shares out. */
+    static final int SAME_SHARES_SINCE = 6;
+
     /**
      * Returns it with the stakes of the next page too. All are as new as its position, or newer.
      */
@@ -75,7 +81,8 @@ public sealed interface LimitMessage {
           strategies,
           Stream.concat(stakes.stream(), later.stakes.stream()).toList(),
           losses,
-          new Page(page.from, later.page.next));
+          new Page(page.from, later.page.next),
+          Stream.concat(sameShares.stream(), later.sameShares.stream()).toList());
     }
   }
 

@@ -15,6 +15,7 @@ import dev.twinlane.wire.Topology;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -33,6 +34,8 @@ public final class LimitService implements LinkHandler {
   private final List<LaneLinks> links = new ArrayList<>();
   private final Tallies tallies = new Tallies();
   private final LateStakes late = new LateStakes();
+  private final SingleJob division = new SingleJob(this::background);
+  private final SingleJob judgement = new SingleJob(this::background);
   private final int lane;
   private final Supplier<LaneState> state;
   private final Consumer<BitSet> heldSymbols;
@@ -68,9 +71,9 @@ public final class LimitService implements LinkHandler {
   public void onLeading(LimitAppender ofTerm, long term) {
     limitAppender = ofTerm;
     ofTerm.alsoLog(usage -> profits != null && profits.lacks(usage));
-    lossWatch = new LossWatch(topology, lane, state.get(), ofTerm, this::background);
+    lossWatch = new LossWatch(topology, lane, state.get(), ofTerm, judgement);
     if (lane == LimitEntry.Policy.LANE) {
-      allotter = new Allotter(environment, this::background, links, state.get(), ofTerm, term);
+      allotter = new Allotter(environment, division, links, state.get(), ofTerm, term);
     }
   }
 
@@ -190,11 +193,21 @@ public final class LimitService implements LinkHandler {
   private LimitMessage.View view(LaneState state, boolean leads, LimitMessage.Look look) {
     GroupStakes stakes = state.stakes;
     boolean fromStart = look.after() == 0;
-    List<GroupStake> changed = late.changedAfter(state, look.after());
+    boolean pages = state.version() >= LimitMessage.Page.SINCE;
+    List<GroupStake> changed = new ArrayList<>();
+    List<GroupStake> same = new ArrayList<>();
+    for (GroupStake stake : late.changedAfter(state, look.after())) {
+      if (state.version() >= LimitMessage.View.SAME_SHARES_SINCE
+          && !stake.shares().isEmpty()
+          && stakes.hasSameSharesAs(stake, look.after())) {
+        same.add(stake);
+        changed.add(stake.withShares(Map.of()));
+      } else {
+        changed.add(stake);
+      }
+    }
     LimitMessage.Page page =
-        state.version() >= LimitMessage.Page.SINCE
-            ? LimitMessage.Page.of(changed, look.from())
-            : new LimitMessage.Page(0, 0);
+        pages ? LimitMessage.Page.of(changed, look.from()) : new LimitMessage.Page(0, 0);
     return new LimitMessage.View(
         state.position,
         leads,
@@ -209,7 +222,8 @@ public final class LimitService implements LinkHandler {
             .map(stake -> fromStart ? current(stake) : stake)
             .toList(),
         Optional.of(stakes.losses).filter(any -> state.version() >= LimitEntry.TALLIES_SINCE),
-        page);
+        page,
+        same.stream().filter(page::has).map(GroupStake::strategy).toList());
   }
 
   /** Returns a stake with the profit that it has now, if that is known. */

@@ -1,6 +1,5 @@
 package dev.twinlane.node.lane.limits;
 
-import dev.twinlane.io.Background;
 import dev.twinlane.node.lane.limits.LimitMessage.Tally;
 import dev.twinlane.node.lane.limits.LossSums.Finding;
 import dev.twinlane.node.lane.state.LaneState;
@@ -12,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Supplier;
 
 /**
  * Judges the groups' losses for one term of a lane's leader. Every lane does so for its own
@@ -29,29 +27,23 @@ final class LossWatch {
   private final int lane;
   private final LaneState state;
   private final LimitAppender appender;
-  private final Supplier<Background> background;
+  private final SingleJob judgement;
   private final Map<String, Long> doubtedSinceNs = new HashMap<>();
 
   /** Only the background uses it, but for its policy. */
   private Membership membership = new Membership(LimitEntry.Policy.EMPTY);
 
-  private boolean judging;
-
   LossWatch(
-      Topology topology,
-      int lane,
-      LaneState state,
-      LimitAppender appender,
-      Supplier<Background> background) {
+      Topology topology, int lane, LaneState state, LimitAppender appender, SingleJob judgement) {
     this.topology = topology;
     this.lane = lane;
     this.state = state;
     this.appender = appender;
-    this.background = background;
+    this.judgement = judgement;
   }
 
   void poll(Tallies tallies, long nowNs) {
-    if (judging || !tallies.hasNews()) {
+    if (!judgement.isFree() || !tallies.hasNews()) {
       return;
     }
     if (membership.policy.number() != state.stakes.policy.number()) {
@@ -66,12 +58,9 @@ final class LossWatch {
       }
     }
     long timeNs = state.timeNs;
-    judging = true;
-    background
-        .get()
-        .submit(
-            () -> judge(groups.policy, new LossSums(groups, heard, unheard, timeNs)),
-            findings -> act(groups.policy, heard, findings, nowNs));
+    judgement.submit(
+        () -> judge(groups.policy, new LossSums(groups, heard, unheard, timeNs)),
+        findings -> act(groups.policy, heard, findings, nowNs));
   }
 
   private Map<String, Finding> judge(LimitEntry.Policy policy, LossSums sums) {
@@ -89,7 +78,6 @@ final class LossWatch {
       Map<Integer, List<Tally>> heard,
       Map<String, Finding> findings,
       long nowNs) {
-    judging = false;
     if (!appender.hasLast(policy)
         || (!heard.containsKey(lane)
             && policy.groups().stream().anyMatch(RiskGroup::watchesLoss))) {

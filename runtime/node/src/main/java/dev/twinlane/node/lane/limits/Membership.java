@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane.limits;
 
+import dev.twinlane.api.Side;
 import dev.twinlane.node.lane.state.GroupStake;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.LimitEntry;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 
 /**
  * Says which groups of a policy a strategy is in, and what that means for it. One thread uses it.
@@ -28,16 +30,22 @@ public final class Membership {
       RiskGroup group,
       Set<String> names,
       List<String> patterns,
-      Map<Integer, Long> bounds,
+      List<Integer> values,
+      BitSet limited,
       BitSet restricted) {
     static Indexed of(RiskGroup group) {
       BitSet restricted = new BitSet();
       group.restricted().forEach(restricted::set);
+      BitSet limited = new BitSet();
+      group.maxPosition().keySet().forEach(limited::set);
       return new Indexed(
           group,
           new HashSet<>(group.strategies()),
           group.strategies().stream().filter(Membership::isPattern).toList(),
-          group.bounds(),
+          group.bounds().keySet().stream()
+              .filter(measure -> !Measures.isPosition(measure))
+              .toList(),
+          limited,
           restricted);
     }
 
@@ -96,19 +104,18 @@ public final class Membership {
       boolean startsFlat) {
     List<Indexed> own = groupsOf(deployment.name());
     boolean limited = limits(deployment.name());
-    BitSet symbols = new BitSet();
-    Arrays.stream(deployment.symbols()).forEach(symbols::set);
-    BitSet restricted = new BitSet();
-    Set<Integer> measures = new TreeSet<>();
+    Set<Integer> values = new TreeSet<>();
     Set<RiskGroup.SelfTrade> said = new HashSet<>();
     for (Indexed one : own) {
-      restricted.or(one.restricted);
-      measures.addAll(one.bounds.keySet());
+      values.addAll(one.values);
       said.add(one.group.selfTrade());
     }
-    restricted.and(symbols);
-    measures.removeIf(
-        measure -> Measures.isPosition(measure) && !symbols.get(Measures.symbolId(measure)));
+    List<Integer> measures = new ArrayList<>(values);
+    limitedSymbols(deployment).stream()
+        .forEach(
+            symbol ->
+                Arrays.stream(Side.values())
+                    .forEach(side -> measures.add(Measures.position(symbol, side))));
     boolean marked =
         said.contains(RiskGroup.SelfTrade.DENY)
             || (preventsSelfTrade && !said.contains(RiskGroup.SelfTrade.ALLOW));
@@ -118,10 +125,23 @@ public final class Membership {
         marked ? LimitEntry.Binding.FIRM : 0,
         limited,
         stops(deployment, losses),
-        restricted.stream().boxed().toList(),
+        among(deployment, Indexed::restricted).stream().boxed().toList(),
         List.copyOf(measures),
         startsFlat,
         holds(deployment, losses));
+  }
+
+  /** Returns those of a strategy's symbols in which one of its groups limits the position. */
+  public BitSet limitedSymbols(Deployment deployment) {
+    return among(deployment, Indexed::limited);
+  }
+
+  private BitSet among(Deployment deployment, Function<Indexed, BitSet> listed) {
+    BitSet symbols = new BitSet();
+    for (Indexed one : groupsOf(deployment.name())) {
+      Arrays.stream(deployment.symbols()).filter(listed.apply(one)::get).forEach(symbols::set);
+    }
+    return symbols;
   }
 
   private List<Indexed> groupsOf(String strategy) {

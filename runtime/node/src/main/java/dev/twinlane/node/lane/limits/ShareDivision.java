@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane.limits;
 
+import dev.twinlane.io.Amounts;
 import dev.twinlane.node.lane.state.GroupStake;
 import dev.twinlane.wire.LimitEntry;
 import dev.twinlane.wire.Measures;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
@@ -42,6 +44,8 @@ final class ShareDivision {
   /** What a member cannot take because of one group goes to others in the next pass. */
   private static final int PASSES = 3;
 
+  private record Bound(GroupBook book, long limit) {}
+
   /** One group's limit. */
   private static final class Pool {
     final List<Claim> claims = new ArrayList<>();
@@ -59,7 +63,7 @@ final class ShareDivision {
   /** One member's part. */
   private static final class Claim {
     final GroupStake stake;
-    final List<Pool> pools = new ArrayList<>();
+    final List<Pool> pools = new ArrayList<>(1);
     final long used;
     long lack;
     long spare;
@@ -71,7 +75,7 @@ final class ShareDivision {
     Claim(GroupStake stake, int measure) {
       this.stake = stake;
       used = stake.used(measure);
-      lack = Math.max(0, stake.usage().wanted().getOrDefault(measure, 0L) - used);
+      lack = Math.max(0, Amounts.of(stake.usage().wanted()).amount(measure, 0) - used);
     }
 
     long least(ToLongFunction<Pool> amount) {
@@ -101,9 +105,9 @@ final class ShareDivision {
   private final Set<Integer> silent;
   private final List<Pool> pools = new ArrayList<>();
   private final Map<Integer, Claim> byStrategy = new TreeMap<>();
-  private final Map<Integer, Map<Integer, Long>> moves;
+  private final Map<Integer, Amounts.Builder> moves;
 
-  private ShareDivision(int measure, Set<Integer> silent, Map<Integer, Map<Integer, Long>> moves) {
+  private ShareDivision(int measure, Set<Integer> silent, Map<Integer, Amounts.Builder> moves) {
     this.measure = measure;
     this.moves = moves;
     this.silent = silent;
@@ -114,27 +118,38 @@ final class ShareDivision {
    *
    * @param silent the strategies that are long overdue with a release
    * @param mayRaise whether the books have every member that has a share, under the present policy
+   * @param chosen the measures to divide
    */
-  static List<LimitEntry.Share> of(List<GroupBook> books, Set<Integer> silent, boolean mayRaise) {
-    Map<Integer, Map<Integer, Long>> moves = new TreeMap<>();
-    Map<Integer, ShareDivision> divisions = new TreeMap<>();
+  static List<LimitEntry.Share> of(
+      List<GroupBook> books, Set<Integer> silent, boolean mayRaise, IntPredicate chosen) {
+    Map<Integer, Amounts.Builder> moves = new TreeMap<>();
     Set<Integer> unwinding =
         books.stream()
             .filter(book -> book.group().lossStop().stopped())
             .flatMap(book -> book.members().stream().map(GroupStake::strategy))
             .collect(Collectors.toSet());
+    Map<Integer, List<Bound>> byMeasure = new TreeMap<>();
     for (GroupBook book : books) {
       book.group()
           .bounds()
           .forEach(
-              (measure, limit) ->
-                  divisions
-                      .computeIfAbsent(measure, any -> new ShareDivision(measure, silent, moves))
-                      .add(book, limit, unwinding));
+              (measure, limit) -> {
+                if (chosen.test(measure)) {
+                  byMeasure
+                      .computeIfAbsent(measure, any -> new ArrayList<>())
+                      .add(new Bound(book, limit));
+                }
+              });
     }
-    divisions.values().forEach(division -> division.divide(mayRaise));
+    // One at a time, so that a large firm's claims die young.
+    byMeasure.forEach(
+        (measure, bounds) -> {
+          ShareDivision division = new ShareDivision(measure, silent, moves);
+          bounds.forEach(bound -> division.add(bound.book, bound.limit, unwinding));
+          division.divide(mayRaise);
+        });
     return moves.entrySet().stream()
-        .map(move -> new LimitEntry.Share(move.getKey(), move.getValue()))
+        .map(move -> new LimitEntry.Share(move.getKey(), move.getValue().build()))
         .toList();
   }
 
@@ -142,7 +157,7 @@ final class ShareDivision {
     GroupBook book =
         new GroupBook(
             whole.group(),
-            whole.members().stream().filter(stake -> stake.shares().containsKey(measure)).toList());
+            whole.members().stream().filter(stake -> stake.isBound(measure)).toList());
     Pool pool = new Pool();
     pool.used = book.used(measure);
     pool.free = limit - pool.used;
@@ -246,7 +261,9 @@ final class ShareDivision {
 
   private void move(Claim claim, long share) {
     if (share != claim.stake.share(measure)) {
-      moves.computeIfAbsent(claim.stake.strategy(), any -> new TreeMap<>()).put(measure, share);
+      moves
+          .computeIfAbsent(claim.stake.strategy(), any -> new Amounts.Builder(0))
+          .put(measure, share);
     }
   }
 }

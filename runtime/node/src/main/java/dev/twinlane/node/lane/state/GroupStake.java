@@ -1,5 +1,6 @@
 package dev.twinlane.node.lane.state;
 
+import dev.twinlane.io.Amounts;
 import dev.twinlane.io.Since;
 import dev.twinlane.wire.LimitEntry;
 import java.util.Map;
@@ -30,6 +31,11 @@ public record GroupStake(
   /** Before a measure bound a strategy, it could use any amount. */
   public static final long UNKNOWN = Long.MAX_VALUE;
 
+  public GroupStake {
+    shares = Amounts.of(shares);
+    unreleased = Amounts.of(unreleased);
+  }
+
   public static GroupStake none(int strategy, String name) {
     return new GroupStake(
         name, 0, false, false, Map.of(), Map.of(), 0, LimitEntry.Usage.none(strategy), 0, false);
@@ -44,17 +50,21 @@ public record GroupStake(
     return shares.size() + unreleased.size() + usage.used().size() + usage.wanted().size();
   }
 
+  public boolean isBound(int measure) {
+    return Amounts.of(shares).has(measure);
+  }
+
   public long share(int measure) {
-    return shares.getOrDefault(measure, 0L);
+    return Amounts.of(shares).amount(measure, 0);
   }
 
   public long used(int measure) {
-    return usage.used().getOrDefault(measure, 0L);
+    return Amounts.of(usage.used()).amount(measure, 0);
   }
 
   /** Returns the highest level to which an order may have taken a measure since the last usage. */
   public long ceiling(int measure) {
-    return Math.max(share(measure), unreleased.getOrDefault(measure, 0L));
+    return Math.max(share(measure), Amounts.of(unreleased).amount(measure, 0));
   }
 
   /** Returns how much of a limit no other strategy may be given. */
@@ -63,22 +73,23 @@ public record GroupStake(
   }
 
   public GroupStake with(LimitEntry.Binding binding, long position) {
-    Map<Integer, Long> bound = new TreeMap<>();
-    Map<Integer, Long> owed = new TreeMap<>(unreleased);
+    Amounts.Builder bound = new Amounts.Builder(binding.measures().size());
+    Amounts.Builder owed = new Amounts.Builder(0);
     for (int measure : binding.measures()) {
       bound.put(measure, share(measure));
-      if (!shares.containsKey(measure) && !binding.startsFlat()) {
+      if (!isBound(measure) && !binding.startsFlat()) {
         owed.put(measure, UNKNOWN);
+      } else if (Amounts.of(unreleased).has(measure)) {
+        owed.put(measure, Amounts.of(unreleased).amount(measure, 0));
       }
     }
-    owed.keySet().retainAll(bound.keySet());
     return new GroupStake(
         name,
         binding.policy(),
         binding.limited(),
         binding.stopped(),
-        bound,
-        owed,
+        bound.build(),
+        owed.build(),
         position,
         binding.limited() ? usage : LimitEntry.Usage.none(strategy()),
         position,
@@ -86,18 +97,30 @@ public record GroupStake(
   }
 
   public GroupStake with(LimitEntry.Share share, long position) {
-    Map<Integer, Long> next = new TreeMap<>(shares);
-    Map<Integer, Long> owed = new TreeMap<>(unreleased);
+    Amounts moves = Amounts.of(share.amounts());
+    Amounts before = Amounts.of(shares);
+    Amounts.Builder next = new Amounts.Builder(before.size());
+    Amounts.Builder owed = new Amounts.Builder(unreleased.size());
     long lowered = loweredAt;
-    for (Map.Entry<Integer, Long> amount : share.amounts().entrySet()) {
-      next.replace(amount.getKey(), amount.getValue());
-      if (amount.getValue() < share(amount.getKey())) {
-        owed.put(amount.getKey(), ceiling(amount.getKey()));
+    for (int i = 0; i < before.size(); i++) {
+      int measure = before.keyAt(i);
+      long amount = moves.amount(measure, before.amountAt(i));
+      next.put(measure, amount);
+      if (amount < before.amountAt(i)) {
+        owed.put(measure, ceiling(measure));
         lowered = position;
+      } else if (Amounts.of(unreleased).has(measure)) {
+        owed.put(measure, Amounts.of(unreleased).amount(measure, 0));
       }
     }
     return new GroupStake(
-        name, policy, limited, stopped, next, owed, lowered, usage, position, held);
+        name, policy, limited, stopped, next.build(), owed.build(), lowered, usage, position, held);
+  }
+
+  /** Returns it with other shares, for a message that leaves out those which its reader has. */
+  public GroupStake withShares(Map<Integer, Long> others) {
+    return new GroupStake(
+        name, policy, limited, stopped, others, unreleased, loweredAt, usage, changedAt, held);
   }
 
   public GroupStake with(LimitEntry.Usage next, long position) {

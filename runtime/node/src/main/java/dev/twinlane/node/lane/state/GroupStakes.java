@@ -35,6 +35,9 @@ public final class GroupStakes {
   private final Map<Integer, GroupStake> byStrategy = new HashMap<>();
   private final TreeMap<Long, GroupStake> byChange = new TreeMap<>();
 
+  /** By strategy, a position after which its shares have not changed. */
+  private final Map<Integer, Long> sharedAt = new HashMap<>();
+
   public GroupStake of(StrategyRecord strategy) {
     GroupStake stake = byStrategy.get(strategy.number());
     return stake == null ? GroupStake.none(strategy.number(), strategy.deployment.name()) : stake;
@@ -52,6 +55,11 @@ public final class GroupStakes {
 
   public List<GroupStake> changedAfter(long position) {
     return List.copyOf(byChange.tailMap(position, false).values());
+  }
+
+  /** Returns whether a stake's shares have been as they are since a position. */
+  public boolean hasSameSharesAs(GroupStake stake, long position) {
+    return sharedAt.getOrDefault(stake.strategy(), Long.MAX_VALUE) <= position;
   }
 
   void apply(LimitEntry entry, LaneState lane) {
@@ -81,6 +89,9 @@ public final class GroupStakes {
     GroupStake former = byStrategy.put(stake.strategy(), stake);
     if (former != null) {
       byChange.remove(former.changedAt());
+    }
+    if (former == null || !former.shares().equals(stake.shares())) {
+      sharedAt.put(stake.strategy(), stake.changedAt());
     }
     byChange.put(stake.changedAt(), stake);
   }

@@ -47,7 +47,8 @@ class PagedStakesTest {
         STAKES.size(),
         shown,
         Optional.empty(),
-        page);
+        page,
+        List.of());
   }
 
   private static LaneLine line() {
@@ -61,6 +62,19 @@ class PagedStakesTest {
               return nowNs -> Long.MAX_VALUE;
             });
     return made.get(0);
+  }
+
+  @Test
+  void aMemberThatOwesAPageIsNotAskedForItAgainAtOnce() {
+    LaneLine line = line();
+    assertThat(line.mayLook("north", 0)).isTrue();
+    assertThat(line.mayLook("north", 1)).as("while the round may not be committed").isTrue();
+    line.onView(answer(line.look(), 10));
+
+    assertThat(line.mayLook("north", 2)).isTrue();
+    assertThat(line.mayLook("north", 20 * World.MILLISECOND_NS)).isFalse();
+    assertThat(line.mayLook("south", 20 * World.MILLISECOND_NS)).isTrue();
+    assertThat(line.mayLook("north", 1000 * World.MILLISECOND_NS)).isTrue();
   }
 
   @Test

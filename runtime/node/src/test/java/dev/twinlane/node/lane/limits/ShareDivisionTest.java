@@ -151,7 +151,7 @@ class ShareDivisionTest {
   }
 
   private List<LimitEntry.Share> moves() {
-    return ShareDivision.of(books(), silent, true);
+    return ShareDivision.of(books(), silent, true, any -> true);
   }
 
   private List<GroupBook> books() {
