@@ -462,8 +462,8 @@ public final class GatewayState {
       raiseVersion(order.version(), order.release());
       return "";
     } else if (input instanceof Input.Relist change) {
-      String refusal = symbols.refusal(change.symbol(), change.instrument(), closedDay());
-      symbols = refusal.isEmpty() ? symbols.plus(change.symbol(), change.instrument()) : symbols;
+      String refusal = symbols.refusal(change.changes(), closedDay());
+      symbols = refusal.isEmpty() ? symbols.plus(change.changes()) : symbols;
       return refusal;
     }
     throw new IllegalArgumentException("no rule applies " + input);
