@@ -207,6 +207,7 @@ final class Decoding implements FeedOutput {
     if (size < 0) {
       throw new IllegalArgumentException("a tick has the size " + size);
     }
+    tickers.requireKnown(symbol);
     long stored = symbol == UNLISTED || size == 0 ? 0 : tickers.stored(symbol, price);
     if (symbol == UNLISTED || (stored == 0 && kind == TickKind.TRADE)) {
       heartbeat(timeNs);

@@ -120,7 +120,7 @@ final class Hookup implements ByteStream.Handler {
     try {
       recorder.beginBatch();
       running.poll(nowNs);
-    } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
+    } catch (Exception | Error e) {
       onThrown(e);
       return;
     }
@@ -163,7 +163,7 @@ final class Hookup implements ByteStream.Handler {
       recorder.beginBatch();
       decoding = new Decoding(decoders.get(), tickers, recorder, this::send);
       decoding.start(sinceNs);
-    } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
+    } catch (Exception | Error e) {
       onThrown(e);
     }
   }
@@ -202,7 +202,7 @@ final class Hookup implements ByteStream.Handler {
       } else {
         running.onBytes(buffer, offset, length, environment.nowNs());
       }
-    } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
+    } catch (Exception | Error e) {
       onThrown(e);
     }
   }
@@ -229,6 +229,13 @@ final class Hookup implements ByteStream.Handler {
     hangUp();
   }
 
+  /** Closes the decoder of a handler that has failed, and touches nothing else. */
+  void abandon() {
+    if (decoding != null) {
+      decoding.close();
+    }
+  }
+
   private void hangUp() {
     Decoding ended = decoding;
     if (ended != null) {
@@ -239,7 +246,7 @@ final class Hookup implements ByteStream.Handler {
       }
       try {
         ended.close();
-      } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
+      } catch (Exception | Error e) {
         environment.alarm("the decoder of the feed " + feed + " failed to close: " + e);
       }
     }

@@ -54,7 +54,7 @@ public record OwnFeedSettings(
       FeedAdapter adapter = Adapters.findFeed(kind, jar);
       adapter.decoder(options, names);
       return () -> adapter.decoder(options, names);
-    } catch (RuntimeException | LinkageError e) {
+    } catch (RuntimeException | Error e) {
       throw new BadInputException(
           e instanceof IllegalArgumentException
               ? String.valueOf(e.getMessage())

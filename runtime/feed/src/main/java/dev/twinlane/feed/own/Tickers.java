@@ -46,6 +46,14 @@ final class Tickers {
     return slot;
   }
 
+  /** Throws unless the feed has a symbol of that number, or it stands for one that is unlisted. */
+  void requireKnown(int symbol) {
+    if (symbol != FeedOutput.UNLISTED && (symbol < 0 || symbol >= names.length)) {
+      throw new IllegalArgumentException(
+          "the feed's symbols are 0 to %d, and a tick has %d".formatted(names.length - 1, symbol));
+    }
+  }
+
   String name(int symbol) {
     return names[symbol];
   }

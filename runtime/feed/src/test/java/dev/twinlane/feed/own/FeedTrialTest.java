@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.twinlane.adapter.FeedAdapter;
+import dev.twinlane.adapter.FeedDecoder;
 import dev.twinlane.adapter.FeedOutput;
 import dev.twinlane.adapter.example.ExampleFeed;
 import dev.twinlane.wire.Instrument;
@@ -59,6 +61,26 @@ class FeedTrialTest {
 
     trial.advance(Duration.ofMillis(1)).receiveDatagram(bytes("6 T AAA 1 6"));
     assertThat(trial.heard()).containsExactly("gap", "AAA trade 7 at 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-2, 2})
+  void aTickOfASymbolThatTheFeedLacksFailsItsDecoderEvenWithNoSize(int symbol) {
+    FeedAdapter careless =
+        new FeedAdapter() {
+          @Override
+          public String name() {
+            return "careless";
+          }
+
+          @Override
+          public FeedDecoder decoder(Map<String, String> options, List<String> tickers) {
+            return (bytes, out) -> out.bid(1, symbol, 0, 0);
+          }
+        };
+    FeedTrial own = new FeedTrial(careless, Map.of(), "AAA", "BBB");
+    assertThatThrownBy(() -> own.receive(bytes("CLEAR")))
+        .hasMessage("the feed's symbols are 0 to 1, and a tick has " + symbol);
   }
 
   @Test
