@@ -21,6 +21,23 @@ class DataRefusalTest {
         .anyMatch(alarm -> alarm.contains("TYPO"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"Y, 262, 262", "j, 379, 262", "3, 45, 34"})
+  void aRefusedSymbolOfTheSettingsCostsTheOthersNothingAndIsAskedForAgain(
+      String type, int tag, int refersTo) {
+    Rig rig = Rig.scripted("A");
+    rig.await(() -> rig.session("DATA1").heard("V").size() == 2);
+    var request = rig.session("DATA1").heard("V").get(1);
+    rig.send("DATA1", type, tag + "=" + request.get(refersTo) + "|");
+    assertThat(rig.login("DATA1").stage()).isEqualTo(GatewayControl.LoginStage.OPEN);
+    assertThat(rig.world.nodes().stream().flatMap(node -> node.alarms().stream()))
+        .anyMatch(alarm -> alarm.contains("refuses market data for " + request.get(55)));
+
+    rig.await(() -> rig.session("DATA1").heard("V").size() == 3);
+    assertThat(rig.session("DATA1").heard("V").get(2).get(55)).isEqualTo(request.get(55));
+    assertThat(rig.session("DATA1").heard("A")).hasSize(1);
+  }
+
   @Test
   void itsAlarmHidesAPasswordThatTheVenueQuotes() {
     Rig rig = Rig.scripted("A");

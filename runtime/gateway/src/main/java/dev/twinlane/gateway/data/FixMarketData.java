@@ -47,6 +47,11 @@ public final class FixMarketData implements MarketData {
 
   private static final int MOST_NUMBER_DIGITS = 5;
 
+  /** A refusal may pass, as one for the rate does, so the symbol is asked for again. */
+  private static final long FIRST_RETRY_NS = 5_000_000_000L;
+
+  private static final long LONGEST_RETRY_NS = 300_000_000_000L;
+
   private final Consumer<String> alarms;
 
   /** By number, the books that no operator has changed since they were configured. */
@@ -75,6 +80,14 @@ public final class FixMarketData implements MarketData {
   private final Map<Long, String> questionByNumber = new HashMap<>();
   private long questions;
 
+  /**
+   * The books whose subscriptions the venue has refused, since when, and for how long they wait.
+   */
+  private final Set<Book> refused = new LinkedHashSet<>();
+
+  private long refusedSinceNs;
+  private long retryNs = FIRST_RETRY_NS;
+
   /** {@code alarms} hears of data that cannot be used, and of refusals that end no connection. */
   public FixMarketData(List<Instrument> symbols, Consumer<String> alarms) {
     this.alarms = alarms;
@@ -91,6 +104,7 @@ public final class FixMarketData implements MarketData {
         bookByNumber.computeIfAbsent(
             symbol, any -> new Book(symbol, instrument, sideById, habits, teller));
     boolean followed = directory.drop(book) && book.instrument.name().equals(instrument.name());
+    followed &= !refused.remove(book);
     book.instrument = instrument;
     bookByRequest.put(requestId(book), book);
     if (symbol < plainBooks.length) {
@@ -182,8 +196,8 @@ public final class FixMarketData implements MarketData {
   @Override
   public boolean survives(FIXMessage reject, TickSink ticks) {
     String number = text(reject, Tags.REF_SEQ_NUM);
-    long refused = number.isEmpty() ? 0 : FixValues.whole(number);
-    String byNumber = requestByNumber.getOrDefault(refused, questionByNumber.get(refused));
+    long sent = number.isEmpty() ? 0 : FixValues.whole(number);
+    String byNumber = requestByNumber.getOrDefault(sent, questionByNumber.get(sent));
     teller.begin(ticks);
     boolean survives =
         survives(reject, byNumber != null ? byNumber : text(reject, Tags.BUSINESS_REJECT_REF_ID));
@@ -198,6 +212,14 @@ public final class FixMarketData implements MarketData {
 
   @Override
   public void onTime(long nowNs, long patienceNs, TickSink ticks) {
+    if (refused.isEmpty()) {
+      refusedSinceNs = nowNs;
+    } else if (nowNs - refusedSinceNs >= retryNs) {
+      refused.stream().filter(directory::isFollowed).forEach(unasked::add);
+      refused.clear();
+      refusedSinceNs = nowNs;
+      retryNs = Math.min(LONGEST_RETRY_NS, 2 * retryNs);
+    }
     teller.begin(ticks);
     teller.onTime(nowNs, patienceNs);
     teller.end();
@@ -299,7 +321,10 @@ public final class FixMarketData implements MarketData {
         .add(Tags.SYMBOL, ticker);
   }
 
-  /** An operator's slip, or a contract that has expired, must not cost the others their prices. */
+  /**
+   * An operator's slip, or a contract that has expired, must not cost the others their prices. A
+   * connection that serves no symbol ends, so that the status says why and another way is tried.
+   */
   private boolean survives(FIXMessage refusal, String request) {
     if (request.startsWith(QUESTION)) {
       forgetQuestion(request);
@@ -307,11 +332,16 @@ public final class FixMarketData implements MarketData {
       return true;
     }
     Book book = bookByRequest.get(request);
-    if (book == null || book.instrument.lineage().revision() == 0) {
+    if (book == null) {
+      return false;
+    }
+    boolean wasServed = subscriptions.remove(book.instrument.name(), request);
+    if (wasServed && subscriptions.isEmpty() && unasked.isEmpty()) {
       return false;
     }
     alarms.accept(refusal(refusal, book));
-    if (subscriptions.remove(book.instrument.name(), request)) {
+    if (wasServed) {
+      refused.add(book);
       long sentNs = FixValues.timestampNs(text(refusal, Tags.SENDING_TIME));
       for (BookSide side : List.of(book.bids, book.offers)) {
         side.clear();

@@ -26,7 +26,7 @@ public interface MarketData {
   /** Returns whether ticks of messages that it has read still wait for a snapshot. */
   boolean holdsTicks();
 
-  /** Lets ticks go that have waited for longer than {@code patienceNs}. */
+  /** Lets ticks go that have waited for longer than {@code patienceNs}, and notes what is due. */
   void onTime(long nowNs, long patienceNs, TickSink ticks);
 
   /** Tells every quote as it stands, for those who have missed ticks. */
@@ -34,7 +34,7 @@ public interface MarketData {
 
   /**
    * Reads one application message. Throws {@link dev.twinlane.io.MalformedException} with the cause
-   * if it is unsound or refuses a request, which ends the connection.
+   * if it is unsound or refuses the last symbol that was left, which ends the connection.
    */
   void decode(FIXMessage message, TickSink ticks);
 

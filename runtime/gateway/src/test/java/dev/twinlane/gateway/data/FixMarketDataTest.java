@@ -127,7 +127,7 @@ class FixMarketDataTest {
       delimiter = '|',
       textBlock =
           """
-          35=Y 262=MD1 281=0 58=unknown|refuses market data for BBB, with MDReqRejReason 0: unknown
+          35=Y 262=OTHER 281=0 58=unknown|refuses market data, with MDReqRejReason 0: unknown
           35=X 268=2 279=0 269=2 55=AAA|announces 2 entries, and has 1
           35=X 268=1 279=0 269=2 55=AAA 270=1e9|"1e9" is no price
           """)
@@ -135,6 +135,18 @@ class FixMarketDataTest {
     assertThatThrownBy(() -> read(fields))
         .isInstanceOf(MalformedException.class)
         .hasMessageContaining(cause);
+  }
+
+  @Test
+  void onlyTheRefusalOfTheLastSymbolEndsTheConnection() {
+    List<String> ids = new ArrayList<>();
+    data.requests().forEachRemaining(asked -> ids.add("MD" + ids.size()));
+    ids.remove("MD1");
+    ids.forEach(id -> read("35=Y 262=" + id));
+    assertThat(alarms).hasSameSizeAs(ids).contains("the venue refuses market data for AAA");
+    assertThatThrownBy(() -> read("35=Y 262=MD1 281=0 58=unknown"))
+        .isInstanceOf(MalformedException.class)
+        .hasMessageContaining("refuses market data for BBB, with MDReqRejReason 0: unknown");
   }
 
   @Test
