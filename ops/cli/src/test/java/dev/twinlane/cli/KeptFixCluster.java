@@ -2,10 +2,14 @@ package dev.twinlane.cli;
 
 import static dev.twinlane.cli.KeptCluster.STRATEGY;
 
+import dev.twinlane.admin.client.Operator;
+import dev.twinlane.gateway.GatewayControl;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 
 /**
  * A kept cluster of two lanes that died while it traded at the FIX test venue. The venue's own
@@ -49,7 +53,7 @@ final class KeptFixCluster {
   static void make(Path directory, Path zip) throws Exception {
     Files.writeString(directory.resolve("groups.toml"), GROUPS);
     try (LocalCluster cluster = new LocalCluster(directory)) {
-      cluster.configure(toml(directory)).succeeded();
+      cluster.configure(toml(directory, zip)).succeeded();
       cluster.startAll(KeptCluster.NODE);
       withVenue(directory, 0, () -> firstDayAndNight(cluster));
       withVenue(directory, SURPRISE_RATIO, () -> secondDay(cluster, directory));
@@ -58,7 +62,7 @@ final class KeptFixCluster {
   }
 
   static LocalCluster unpack(Path zip, Path directory) throws IOException {
-    return KeptCluster.unpack(zip, directory, toml(directory));
+    return KeptCluster.unpack(zip, directory, toml(directory, zip));
   }
 
   /** Runs the venue for as long as the trading takes, and then has it write its record. */
@@ -111,10 +115,29 @@ final class KeptFixCluster {
     tradeUntilOrdersAreForgotten(cluster, directory);
     KeptCluster.archiveSegments(cluster, directory);
     cluster.awaitStatus("READY");
+    cancelThroughAnotherLogin(cluster, directory);
     KeptHistory.run(cluster, "order book buy 5 AAA --limit 1 --key kept-resting");
     // The gateway makes a summary every five seconds.
     Thread.sleep(7_000);
     NODES.forEach(cluster::stop);
+  }
+
+  private static void cancelThroughAnotherLogin(LocalCluster cluster, Path directory)
+      throws Exception {
+    for (String login : List.of("ORDERS1", "ORDERS2")) {
+      // The logins that have just come back must carry orders again.
+      Thread.sleep(5_000);
+      try (Operator operator = new Operator(directory)) {
+        var silence = new GatewayControl.Silence(login);
+        operator
+            .config()
+            .gateway()
+            .orElseThrow()
+            .ask(operator::ask, silence, Duration.ofSeconds(30));
+      }
+      KeptHistory.run(cluster, "halt maker --cancel-orders --reason silent", "lift maker");
+      cluster.awaitStatus("READY");
+    }
   }
 
   private static void tradeUntilOrdersAreForgotten(LocalCluster cluster, Path directory)
@@ -127,12 +150,18 @@ final class KeptFixCluster {
     KeptHistory.run(cluster, "set maker2 --param orders_per_second=0:10");
   }
 
-  private static String toml(Path directory) {
+  /** Returns whether a kept cluster's release had drop copies, cross cancels and named feeds. */
+  static boolean hasOffers(Path zip) {
+    return !Set.of("0.4.0" + SUFFIX, "0.5.0" + SUFFIX).contains(zip.getFileName().toString());
+  }
+
+  private static String toml(Path directory, Path zip) {
     String nodes = KeptCluster.toml(directory, 2, NODES);
     return nodes
         + FixClusterTest.VENUE
             .formatted(KeptCluster.basePort(nodes) + VENUE_PORT_OFFSET)
             .replace("\"ORDERS1\"", "'ORDERS1', 'ORDERS2'")
-            .replace("\"AAA\"", "'AAA', 'BBB', 'CCC'");
+            .replace("\"AAA\"", "'AAA', 'BBB', 'CCC'")
+        + (hasOffers(zip) ? "cross_cancel = true\ndrop_copy_logins = ['COPY1']\n" : "");
   }
 }

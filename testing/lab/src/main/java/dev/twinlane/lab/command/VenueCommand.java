@@ -134,7 +134,11 @@ final class VenueCommand implements Callable<Integer> {
         senders(venue, venue.loginsWithRetired()),
         senders(venue, venue.dataLogins()),
         senders(venue, venue.dropCopyLogins()),
-        VenueRules.plain(builtIn ? VenueRules.Engine.BUILT_IN : VenueRules.Engine.QUICKFIX)
+        new VenueRules(
+                builtIn ? VenueRules.Engine.BUILT_IN : VenueRules.Engine.QUICKFIX,
+                0,
+                false,
+                venue.session().failover().crossCancel())
             .speaking(venue.session().version().beginString()),
         Map.of(),
         directory);
