@@ -33,24 +33,11 @@ Holdings = dict[str, dict[str, Holding]]
 
 def requests(record: Record) -> Iterator[tuple[Row, Row, Row | None]]:
     """Yields each change to the book with its new order, and the request that made it, if any."""
-    accepted = [order for order in record.orders() if order["result"] == "accepted"]
-    first = {order["order_id"]: order for order in accepted}
-    replaces: dict[tuple[str, ...], list[Row]] = defaultdict(list)
-    for order in (order for order in accepted if order["kind"] == "replace"):
-        replaces[_key(order, order["side"], order["quantity"])].append(order)
-    seen: set[str] = set()
+    taken = (*record.orders(), *record.gateways_own)
+    accepted = {order["order_id"]: order for order in taken if order["result"] == "accepted"}
     for change in record.book:
-        order = first[change["order_id"]]
-        alike = replaces.get(_key(change, order["side"], change["leaves"]))
-        if change["order_id"] not in seen:
-            seen.add(change["order_id"])
-            yield change, order, order
-        else:
-            yield change, order, alike.pop(0) if alike and change["bought"] == "0" else None
-
-
-def _key(row: Row, side: str, quantity: str) -> tuple[str, ...]:
-    return row["time_ns"], row["strategy"], row["symbol"], side, quantity
+        request = accepted[change["request_id"]] if change["request_id"] else None
+        yield change, accepted[change["order_id"]], request
 
 
 def _raises(record: Record) -> Iterator[tuple[Row, Holdings]]:
@@ -64,7 +51,7 @@ def _raises(record: Record) -> Iterator[tuple[Row, Holdings]]:
             leaves[change["order_id"]] += more
             own.most += bought + more * (order["side"] == "buy")
             own.least += bought - more * (order["side"] == "sell")
-            if request and more > 0:
+            if request and request["event"] == "order" and more > 0:
                 yield request, held
 
 

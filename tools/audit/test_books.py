@@ -24,6 +24,7 @@ def told(route: str, body: dict[str, Any], *faults: Fault, **sides: float) -> Re
     record = sound(*faults, **sides)
     for time, order, bought, leaves in CHANGES:
         row = {"time_ns": time * SECOND, "order_id": order, "bought": bought, "leaves": leaves}
+        row["request_id"] = order if leaves and not bought else ""
         record.book.append({"strategy": "a", "symbol": "S"} | {k: str(v) for k, v in row.items()})
     record.answers = [Answer(10, 10.1, "north.desk", route, body)]
     return record

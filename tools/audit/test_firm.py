@@ -18,7 +18,7 @@ def traded(*orders: tuple[int, str, int, float], commands: Sequence[Command] = (
         time, quantity = str(second * SECOND), str(abs(shares))
         row = {"time_ns": time, "strategy": f"Glutton-{member}", "symbol": symbol}
         row["order_id"] = str(second)
-        record.book.append(row | {"bought": "0", "leaves": quantity})
+        record.book.append(row | {"bought": "0", "leaves": quantity, "request_id": str(second)})
         record.exchange.append(row | {
             "event": "order", "kind": "new", "result": "accepted", "cause_time_ns": time,
             "side": "buy" if shares > 0 else "sell", "quantity": quantity,
@@ -29,7 +29,29 @@ def traded(*orders: tuple[int, str, int, float], commands: Sequence[Command] = (
 
 def end(record: Record, index: int, bought: int) -> Record:
     """Fills or cancels an order as soon as it has come."""
-    record.book.insert(index + 1, record.book[index] | {"bought": str(bought), "leaves": "0"})
+    ending = {"bought": str(bought), "leaves": "0", "request_id": ""}
+    record.book.insert(index + 1, record.book[index] | ending)
+    return record
+
+
+def changed(record: Record, order: int, leaves: int, price: float = 0, by: str = "order") -> Record:
+    """Changes an order in the instant of the last change: by a replace, or else unasked."""
+    terms = {"time_ns": record.book[-1]["time_ns"], "quantity": str(leaves)}
+    request_id = f"r{len(record.book)}" if price else ""
+    first = next(row for row in record.book if row["order_id"] == str(order))
+    record.book.append(first | terms | {"leaves": str(leaves), "request_id": request_id})
+    if price:
+        terms |= {"event": by, "kind": "replace", "price": str(round(price * PRICE_UNIT))}
+        rows = record.exchange if by == "order" else record.gateways_own
+        rows.append(record.exchange[order - 1] | terms | {"order_id": request_id})
+    return record
+
+
+def then(record: Record, shares: int, price: float) -> Record:
+    """Adds an order in S0, and another elsewhere, by which the venue is done with the first."""
+    more = traded(*[(9, "S9", 1, 1)] * 8, (1, "S0", shares, price), (2, "S1", 5, 1))
+    record.book += more.book[-2:]
+    record.exchange += more.exchange[-2:]
     return record
 
 
@@ -69,13 +91,32 @@ class GroupTest(unittest.TestCase):
             if replaced_at:
                 terms = {"kind": "replace", "price": str(round(replaced_at * PRICE_UNIT))}
                 record.exchange.insert(2, record.exchange[1] | terms | {"order_id": "r"})
-                record.book.insert(2, record.book[1])
+                record.book.insert(2, record.book[1] | {"request_id": "r"})
             return any(firm.firm_never_meets_itself(end(record, 1, 0) if cancelled else record))
 
         self.assertFalse(meets(10.01))
         self.assertTrue(meets(10))
         self.assertFalse(meets(10, cancelled=True))
         self.assertTrue(meets(10.01, replaced_at=9.99))
+
+    def test_a_restatement_is_not_taken_for_another_orders_replace_of_that_instant(self) -> None:
+        def meets(first: float, second: float, replaced_at: float) -> bool:
+            ladder = traded((0, "S0", 100, first), (0, "S0", 200, second))
+            record = changed(changed(ladder, 2, 100), 1, 100, replaced_at)
+            return any(firm.firm_never_meets_itself(then(record, -5, 10)))
+
+        self.assertFalse(meets(10, 9.98, replaced_at=9.99), "the bid has moved away")
+        self.assertTrue(meets(9.98, 10, replaced_at=9.99), "the restated bid is still there")
+
+    def test_an_order_rests_at_the_price_of_the_gateways_own_trim(self) -> None:
+        for before, after in ((10, 9.99), (9.99, 10)):
+            record = changed(traded((0, "S0", 100, before)), 1, 50, after, by="cancel-all")
+            self.assertEqual(after == 10, any(firm.firm_never_meets_itself(then(record, -5, 10))))
+
+    def test_orders_that_rest_crossed_until_a_cancel_are_caught(self) -> None:
+        record = changed(traded((0, "S0", 5, 10), (1, "S0", -5, 10)), 2, 0, 10)
+        record.exchange[-1] |= {"kind": "cancel", "quantity": "5"}
+        self.assertTrue(any(firm.firm_never_meets_itself(record)))
 
 
 class StreamTest(unittest.TestCase):

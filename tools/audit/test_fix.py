@@ -145,7 +145,7 @@ class FixTest(unittest.TestCase):
         find(record.intents, "a5")["kind"] = "replace"
         self.assertEqual(["P9"], broken(record))
         rests = {"time_ns": "1", "order_id": "a1", "symbol": "S", "bought": "0", "leaves": "1"}
-        record.book = [rests | {"strategy": "a"}]
+        record.book = [rests | {"strategy": "a", "request_id": "a1"}]
         self.assertEqual([], broken(record))
 
     def test_a_slow_holder_or_the_loss_of_the_other_site_excuses_no_expiry(self) -> None:

@@ -26,7 +26,8 @@ public final class ExchangeCsv {
   public static final String HEADER =
       "time_ns,event,strategy,epoch,site,order_id,position,ordinal,kind,symbol,side,quantity,price,"
           + "cause,cause_time_ns,result\n";
-  public static final String BOOK_HEADER = "time_ns,strategy,order_id,symbol,bought,leaves\n";
+  public static final String BOOK_HEADER =
+      "time_ns,strategy,order_id,symbol,bought,leaves,request_id\n";
   private static final int ORDER_COLUMNS = 10;
   private static final int FLUSH_CHARS = 1 << 16;
   private static final CSVFormat FORMAT =
@@ -92,7 +93,10 @@ public final class ExchangeCsv {
         OrderIds.text(origin.series, origin.lane, order.strategy, order.rootId),
         name(symbols, order.symbol),
         report.bought(),
-        report.leavesQuantity);
+        report.leavesQuantity,
+        report.type == Report.Type.ACCEPTED
+            ? OrderIds.text(origin.series, origin.lane, order.strategy, order.id)
+            : null);
   }
 
   private void print(CSVPrinter printer, Event event, Result result) throws IOException {

@@ -217,9 +217,9 @@ class MatchingTest {
     String change = "," + name + ",0001F10001NAOLcolLdL,XYZ,";
     assertThat(lines(ExchangeControl.BOOK_FILE))
         .containsExactly(
-            "time_ns,strategy,order_id,symbol,bought,leaves",
-            (reports.get(1).timeNs - openNs) + change + "0,10",
-            (reports.get(2).timeNs - openNs) + change + "-10,0");
+            "time_ns,strategy,order_id,symbol,bought,leaves,request_id",
+            (reports.get(1).timeNs - openNs) + change + "0,10,0001F10001NAOLcolLdL",
+            (reports.get(2).timeNs - openNs) + change + "-10,0,");
   }
 
   private List<String> lines(String name) throws IOException {

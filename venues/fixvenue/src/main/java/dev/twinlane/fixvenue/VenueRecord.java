@@ -46,7 +46,15 @@ final class VenueRecord implements Closeable {
       default -> {
         if (order != null && event.kind() != VenueEvent.Kind.REJECTED) {
           String id = order.firstId();
-          book.row(timeNs, strategyOf(id), id, order.symbol(), event.bought(), order.leaves());
+          String requestId = event.request() == null ? null : event.request().clientId();
+          book.row(
+              timeNs,
+              strategyOf(id),
+              id,
+              order.symbol(),
+              event.bought(),
+              order.leaves(),
+              requestId);
         }
       }
     }

@@ -86,6 +86,11 @@ abstract class EitherEngine {
       orders.send("D", "11=e " + LOW_BID.replace("AAA", "ZZZ"));
       assertThat(orders.await(" 11=e ")).contains(" 150=8 ");
     }
+    record();
+    assertThat(Files.readAllLines(directory.resolve("book.csv")))
+        .as("each change names its request")
+        .map(row -> row.substring(row.indexOf(",,") + 2))
+        .endsWith("a,AAA,0,100,a", "a,AAA,0,70,b", "a,AAA,0,0,d");
   }
 
   @Test
