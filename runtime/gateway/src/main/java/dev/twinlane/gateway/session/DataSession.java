@@ -211,7 +211,7 @@ final class DataSession implements MarketData.TickSink {
   }
 
   private void keepPace(long sentNs, long nowNs) {
-    boolean late = lateness.isLate(owner.timeNs() - sentNs, nowNs);
+    boolean late = lateness.isLate(sentNs, owner.timeNs(), nowNs);
     if (late && !behind) {
       giveUpAtNs = nowNs + PATIENCE_NS;
       owner.onTicksMissed();

@@ -17,20 +17,36 @@ final class Lateness {
   /** The clocks may drift apart by one part in this. */
   private static final long DRIFT = 1000;
 
-  private long leastNs = Long.MAX_VALUE / 2;
-  private long leastAtNs;
-  private long lateSinceNs;
-  private boolean late;
+  private final ByOneClock byVenueTime = new ByOneClock();
+  private final ByOneClock byMonotonicTime = new ByOneClock();
 
-  boolean isLate(long delayNs, long nowNs) {
-    long usualNs = leastNs + (nowNs - leastAtNs) / DRIFT;
-    lateSinceNs = late ? lateSinceNs : nowNs;
-    late = delayNs - usualNs > (late ? CAUGHT_UP_NS : LATE_NS);
-    if (delayNs <= usualNs || nowNs - lateSinceNs > RESIGNED_NS) {
-      leastNs = delayNs;
-      leastAtNs = nowNs;
-      late = false;
+  /**
+   * Data is late only if both clocks say so. This site's idea of the venue's time lags while the
+   * gateway or the handler stands still, which would make the usual delay seem too short. The
+   * monotonic clock never lags, but it may run fast.
+   */
+  boolean isLate(long sentNs, long venueTimeNs, long nowNs) {
+    boolean lateByVenueTime = byVenueTime.isLate(venueTimeNs - sentNs, nowNs);
+    boolean lateByMonotonicTime = byMonotonicTime.isLate(nowNs - sentNs, nowNs);
+    return lateByVenueTime && lateByMonotonicTime;
+  }
+
+  private static final class ByOneClock {
+    private long leastNs = Long.MAX_VALUE / 2;
+    private long leastAtNs;
+    private long lateSinceNs;
+    private boolean late;
+
+    boolean isLate(long delayNs, long nowNs) {
+      long usualNs = leastNs + (nowNs - leastAtNs) / DRIFT;
+      lateSinceNs = late ? lateSinceNs : nowNs;
+      late = delayNs - usualNs > (late ? CAUGHT_UP_NS : LATE_NS);
+      if (delayNs <= usualNs || nowNs - lateSinceNs > RESIGNED_NS) {
+        leastNs = delayNs;
+        leastAtNs = nowNs;
+        late = false;
+      }
+      return late;
     }
-    return late;
   }
 }
