@@ -62,7 +62,9 @@ public final class TickRecorder implements TickPort {
   /** The latest time that the source has told since the last poll, or 0. */
   private long toldNs;
 
+  /** It was judged at the source's last message, so it says nothing once that source is lost. */
   private long timeErrorNs;
+
   private long losses;
   private long liveAtNs = Long.MIN_VALUE / 2;
   private int day;
@@ -223,7 +225,7 @@ public final class TickRecorder implements TickPort {
         losses,
         0,
         0,
-        timeErrorNs,
+        inLoss ? 0 : timeErrorNs,
         lines,
         feed);
   }

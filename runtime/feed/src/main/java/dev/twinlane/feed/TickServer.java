@@ -36,6 +36,7 @@ final class TickServer extends StreamService {
   private static final int MOST_STRANGE_NUMBERS = 1024;
 
   private final Map<Long, Long> askedNs = new HashMap<>();
+  private final Map<Link, Parked> parked = new HashMap<>();
 
   /**
    * By day, the tape's number that a lane has reached. It lies past the close if a handler that had
@@ -67,6 +68,9 @@ final class TickServer extends StreamService {
 
   private record Opening(int day, Tape quotes) {}
 
+  /** {@code quotesAt} is the tape's number whose quotes the lane has, or 0 if it has none. */
+  private record Parked(long sequence, long fromNs, long quotesAt) {}
+
   TickServer(
       Settings settings, int symbols, Tape tape, VenueDays days, FeedClock clock, Outlet outlet) {
     super(settings);
@@ -93,7 +97,7 @@ final class TickServer extends StreamService {
   /**
    * Returns the number at which a lane waits in vain, or 0. That happens if it followed a leap that
    * every handler has since forgotten. Until the feed has come past the time at which the lane was
-   * seen ahead, this handler may just be late, and a leap would repeat ticks.
+   * seen ahead, this handler may just be late, and a leap would cost a needless gap.
    */
   long strandedAt() {
     StreamMessage.Hours today = days.today();
@@ -184,23 +188,24 @@ final class TickServer extends StreamService {
     // A lane that has had ticks which this tape never had may lack those that followed them, or
     // have had them under other numbers. So it goes on from the time at which it first asked.
     boolean unknown = Sequences.number(sequence) > 1 + openingTicks && !tape.hasBeenAt(number);
-    long fromNs = Math.max(day.openNs(), unknown ? firstAskedNs(sequence) : 0);
+    long fromNs = Math.max(day.openNs(), unknown ? firstAskedNs(link, sequence) : 0);
     Tape.Onward onward = tape.find(number, fromNs);
     long servedYesterday = servedUntil.get(day.day() - 1L);
     if (onward.number() > number && onward.number() < servedYesterday) {
       onward = new Tape.Onward(servedYesterday, day.openNs());
     }
     if (onward.number() > number) {
-      if (unknown && clock.provenNs() < fromNs && day.closeNs() == StreamMessage.Hours.OPEN) {
-        return sequence;
+      if (unknown && clock.lastMessageNs() < fromNs) {
+        return day.closeNs() == StreamMessage.Hours.OPEN
+            ? park(link, sequence, fromNs, onward, day)
+            : pass(link, sequence, close, true);
       }
       long to = onward.number() + shift(day);
       if (unknown && to < close && Math.max(fromNs, onward.lostUntilNs()) <= day.closeNs()) {
-        StreamMessage.CODEC.send(link, new StreamMessage.Gap(sequence, sequence + 1));
-        // The quotes are those of the tape's next tick, which a loss may part from that time.
-        long heldNs = Math.max(fromNs - 1, onward.lostUntilNs());
-        Tape quotes = tape.quotesAt(onward.number()).restated(heldNs);
-        return pass(link, restate(link, quotes, sequence + 1, to), to, false);
+        Parked last = parkedAt(link, sequence);
+        boolean hasQuotes = last != null && last.quotesAt == onward.number();
+        return pass(
+            link, hasQuotes ? sequence : restate(link, sequence, fromNs, onward, day), to, false);
       }
       // A loss before the open costs ticks after it, of the orders that the books lack.
       boolean unproven =
@@ -236,7 +241,8 @@ final class TickServer extends StreamService {
         && days.isOpen()
         && healthy
         && givesQuotes
-        && clock.provenNs() > Math.max(ask.afterNs(), today.openNs())) {
+        && clock.provenNs() > Math.max(ask.afterNs(), today.openNs())
+        && quotesNs(today) >= ask.afterNs()) {
       Quotes quotes =
           tape.next() == 0
               ? new Quotes(openingTicks / Quotes.PER_SYMBOL)
@@ -244,7 +250,7 @@ final class TickServer extends StreamService {
       List<byte[]> runs = quotes.asRuns(outlet.hasOnlyListedSymbols());
       for (byte[] run : runs) {
         UnsafeBuffer ticks = new UnsafeBuffer(run);
-        Ticks.putHeader(ticks, 0, Math.max(today.openNs(), clock.lastMessageNs()), 0, 0);
+        Ticks.putHeader(ticks, 0, quotesNs(today), 0, 0);
         outlet.renumber(ticks, Ticks.count(run.length));
       }
       StreamMessage.CODEC.send(
@@ -253,13 +259,45 @@ final class TickServer extends StreamService {
     }
   }
 
+  /** Returns the time of the present quotes, which rests on no heartbeat. */
+  private long quotesNs(StreamMessage.Hours today) {
+    return Math.max(today.openNs(), clock.lastMessageNs());
+  }
+
   private void noteReached(StreamMessage.Hours day, long number) {
     servedUntil.put(day.day(), Math.max(servedUntil.get(day.day()), number));
   }
 
-  /** Sends quotes in runs that each take one of the numbers in a gap, and returns the next. */
-  private long restate(Link link, Tape quotes, long from, long to) {
-    long sequence = from;
+  /**
+   * Serves a lane whose time to go on from no message has reached. A heartbeat may be late, with
+   * ticks behind it that the lane has had. So on its word the lane gets the gap and the quotes, but
+   * stays at a number that the tape never had. If such ticks come, it hears of another gap.
+   */
+  private long park(
+      Link link, long sequence, long fromNs, Tape.Onward onward, StreamMessage.Hours day) {
+    Parked last = parkedAt(link, sequence);
+    if (clock.provenNs() < fromNs
+        || (last != null && (last.quotesAt == onward.number() || last.quotesAt == 0))) {
+      return sequence;
+    }
+    long next = last == null ? restate(link, sequence, fromNs, onward, day) : gap(link, sequence);
+    parked.put(link, new Parked(next, fromNs, last == null ? onward.number() : 0));
+    return next;
+  }
+
+  private @Nullable Parked parkedAt(Link link, long sequence) {
+    Parked last = parked.get(link);
+    return last != null && last.sequence == sequence ? last : null;
+  }
+
+  /** Sends a gap, and quotes in runs that each take one of its numbers. Returns the next. */
+  private long restate(
+      Link link, long from, long fromNs, Tape.Onward onward, StreamMessage.Hours day) {
+    // The quotes are those of the tape's next tick, which a loss may part from that time.
+    long heldNs = Math.max(fromNs - 1, onward.lostUntilNs());
+    Tape quotes = tape.quotesAt(onward.number()).restated(heldNs);
+    long to = onward.number() + shift(day);
+    long sequence = gap(link, from);
     for (long side = 1; side <= openingTicks && sequence < to; sequence++) {
       int count = quotes.encode(side, sequence, Long.MAX_VALUE);
       Ticks.putHeader(quotes.run, 0, quotes.lastNs(), sequence, 1);
@@ -272,9 +310,13 @@ final class TickServer extends StreamService {
     return sequence;
   }
 
-  private long firstAskedNs(long sequence) {
-    if (askedNs.size() > MOST_STRANGE_NUMBERS) {
+  private long firstAskedNs(Link link, long sequence) {
+    Parked last = parkedAt(link, sequence);
+    if (last != null) {
+      return last.fromNs;
+    } else if (askedNs.size() + parked.size() > MOST_STRANGE_NUMBERS) {
       askedNs.clear();
+      parked.clear();
     }
     return askedNs.computeIfAbsent(
         sequence, any -> Math.max(days.timeNs(), clock.provenNs()) + CLOCK_SLACK_NS);
@@ -299,11 +341,13 @@ final class TickServer extends StreamService {
    * the lane's lead may move between the two messages.
    */
   private static long pass(Link link, long from, long to, boolean lost) {
-    if (lost) {
-      StreamMessage.CODEC.send(link, new StreamMessage.Gap(from, from + 1));
-    }
-    StreamMessage.CODEC.send(link, new StreamMessage.Skip(lost ? from + 1 : from, to));
+    StreamMessage.CODEC.send(link, new StreamMessage.Skip(lost ? gap(link, from) : from, to));
     return to;
+  }
+
+  private static long gap(Link link, long sequence) {
+    StreamMessage.CODEC.send(link, new StreamMessage.Gap(sequence, sequence + 1));
+    return sequence + 1;
   }
 
   private static long shift(StreamMessage.Hours day) {

@@ -124,8 +124,7 @@ final class Hearer {
     if (endNs - 1 > tradesToNs) {
       for (Trade trade : market.trades.subMap(tradesToNs + 1, endNs).values()) {
         expect(
-            excused || trade.symbol() == 2 || trade.orderNs() <= gapNs + 100 * Rig.MS,
-            "a lost trade: " + trade);
+            excused || trade.symbol() == 2 || trade.orderNs() <= gapNs, "a lost trade: " + trade);
       }
       tradesToNs = endNs - 1;
     }

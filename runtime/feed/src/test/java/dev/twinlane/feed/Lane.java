@@ -36,6 +36,7 @@ final class Lane implements Agent, LinkHandler {
   final TreeMap<Long, Tick> ticks = new TreeMap<>();
   final Map<Integer, Lineage.Split> splits = new TreeMap<>();
   final List<String> events = new ArrayList<>();
+  final List<StreamMessage.Quotes> rejoins = new ArrayList<>();
   final List<String> handlers;
   Dialer dialer;
   long timeNs;
@@ -120,6 +121,8 @@ final class Lane implements Agent, LinkHandler {
     if (message instanceof StreamMessage.Heartbeat heartbeat && heartbeat.next() <= next) {
       timeNs = heartbeat.timeNs();
       latestNs = Math.max(latestNs, timeNs);
+    } else if (message instanceof StreamMessage.Quotes quotes) {
+      rejoins.add(quotes);
     } else if (message instanceof StreamMessage.Ping) {
       echoed = true;
     } else if (message instanceof StreamMessage.Repeated again) {

@@ -26,7 +26,10 @@ final class PlainMarket {
   record Truth(
       long sessionNs, List<NavigableMap<Long, Long>> sides, List<TradingStatus> statuses) {}
 
-  /** {@code orderNs} is when the message came that gave its price. */
+  /**
+   * {@code orderNs} is the time from which a reader needs every message to tell this trade. A
+   * replace has only a locate code, so its order also needs the last message that named the symbol.
+   */
   record Trade(int symbol, long price, long size, long orderNs) {}
 
   private record Order(long id, int side, int price, int size, long sinceNs) {}
@@ -37,6 +40,7 @@ final class PlainMarket {
   private final ItchWriter writer;
   private final List<Order> orders = new ArrayList<>();
   private final TradingStatus[] statuses = new TradingStatus[SYMBOLS.size()];
+  private final long[] namedNs = new long[SYMBOLS.size()];
   private long lastId;
   private long timeNs;
   private long sessionNs;
@@ -69,11 +73,13 @@ final class PlainMarket {
       writer.tradingAction(SYMBOLS.get(symbol), "THPQ".charAt(state));
       statuses[symbol] = TradingStatus.values()[1 + state];
     } else if (resting.size() <= random.nextInt(30)) {
+      namedNs[symbol] = timeNs;
       Order order = newOrder(side);
       writer.add(order.id, "BS".charAt(side % 2), order.size, SYMBOLS.get(symbol), order.price);
     } else if (kind < 5 && trading) {
       // Orders at the midpoint of all markets may trade while this book shows a better price.
       int price = MIDDLE + 500 * (kind - 3);
+      namedNs[symbol] = timeNs;
       writer.hiddenTrade(7, SYMBOLS.get(symbol), price);
       trades.put(timeNs, new Trade(symbol, price, 7, timeNs));
     } else if (kind < 35 && trading) {
@@ -119,7 +125,7 @@ final class PlainMarket {
 
   private Order newOrder(int side) {
     int price = MIDDLE + (side % 2 == 0 ? -100 : 100) * (1 + random.nextInt(15));
-    Order order = new Order(++lastId, side, price, 1 + random.nextInt(500), timeNs);
+    Order order = new Order(++lastId, side, price, 1 + random.nextInt(500), namedNs[side / 2]);
     orders.add(order);
     return order;
   }

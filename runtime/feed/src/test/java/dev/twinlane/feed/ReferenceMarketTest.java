@@ -108,7 +108,7 @@ class ReferenceMarketTest {
   }
 
   static IntStream seedsWithSnapshots() {
-    IntStream finders = IntStream.of(73, 95, 134, 145, 200, 305, 338, 344, 398, 455, 458, 767);
+    IntStream finders = IntStream.of(73, 95, 134, 145, 200, 305, 338, 344, 352, 398, 455, 458, 767);
     return IntStream.concat(IntStream.range(0, Integer.getInteger("feed.seeds", 10)), finders)
         .distinct();
   }

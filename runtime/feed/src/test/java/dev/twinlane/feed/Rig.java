@@ -121,6 +121,14 @@ final class Rig {
         .call(lane -> lane.moveTo(TOPOLOGY.feedEndpoint(site.other())));
   }
 
+  /** Has a site's lane ask for the present quotes. */
+  void askQuotes(Site site, long afterNs) {
+    Objects.requireNonNull(lanes.get(site))
+        .call(
+            lane ->
+                StreamMessage.CODEC.send(lane.dialer.link(), new StreamMessage.AskQuotes(afterNs)));
+  }
+
   /** Starts a lane whose lead keeps changing sites. */
   Lane startRoamingLane() {
     List<String> both = Stream.of(Site.values()).map(TOPOLOGY::feedEndpoint).toList();

@@ -12,12 +12,14 @@ import dev.twinlane.feed.mold.RecentMessages;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.BookNews;
+import dev.twinlane.wire.Ticks;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -329,6 +331,49 @@ class SessionsTest {
                 what instanceof Lane.Tick tick && tick.symbol() == 0 && tick.kind() == TickKind.BID)
         .map(what -> ((Lane.Tick) what).size())
         .endsWith(5L, bidSize);
+  }
+
+  @Test
+  void lateHeartbeatsMakeNoTradeComeTwice() {
+    restartOnALineThatHasYetToBringTheTrades();
+    rig.run(1500);
+    assertThat(rig.lane(NORTH).events).containsExactly("open", "gap");
+    rig.run(1200);
+    // The late trades have shown that the restated quotes may be old.
+    assertThat(rig.lane(NORTH).events).containsExactly("open", "gap", "gap");
+    trade(1, 2500);
+
+    assertThat(rig.lane(NORTH).ticks.values())
+        .filteredOn(tick -> tick.kind() == TickKind.TRADE && tick.price() == 100)
+        .extracting(Lane.Tick::size)
+        .isEqualTo(LongStream.rangeClosed(1, serial).boxed().toList());
+    assertThat(rig.lane(NORTH).events).containsExactly("open", "gap", "gap", "gap");
+  }
+
+  @Test
+  void lateHeartbeatsLetNoLaneRejoinBeforeItsLastTick() {
+    restartOnALineThatHasYetToBringTheTrades();
+    Lane lane = rig.lane(NORTH);
+    long lastTickNs = lane.ticks.lastEntry().getValue().timeNs();
+    for (int i = 0; i < 30; i++) {
+      rig.run(100);
+      rig.askQuotes(NORTH, lastTickNs);
+    }
+
+    assertThat(lane.rejoins)
+        .isNotEmpty()
+        .allMatch(
+            quotes -> Ticks.baseTimeNs(new UnsafeBuffer(quotes.runs().get(0)), 0) >= lastTickNs);
+  }
+
+  private void restartOnALineThatHasYetToBringTheTrades() {
+    rig.lineBLateNs = 2000 * Rig.MS;
+    rig.run(2500);
+    trade(5, 10);
+    rig.lines = List.of(Rig.B);
+    List<FakeNode> nodes = Stream.of("north.log", "south.log").map(rig.world::node).toList();
+    nodes.forEach(FakeNode::crash);
+    nodes.forEach(FakeNode::restart);
   }
 
   @Test
