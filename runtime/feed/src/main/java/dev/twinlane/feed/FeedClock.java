@@ -8,6 +8,9 @@ final class FeedClock {
   /** A quiet feed sends a heartbeat each second. */
   private static final long HEARTBEAT_DUE_NS = 1_100_000_000;
 
+  /** With more doubt, no heartbeat could prove a close within the time that it waits. */
+  private static final long MOST_DOUBT_NS = 1_800_000_000;
+
   private final VenueDays days;
   private final long jitterNs;
   private final long heartbeatDueNs;
@@ -17,6 +20,14 @@ final class FeedClock {
   private long lastingLateNs;
 
   private long packetLateNs;
+
+  /**
+   * The longest silence since the last message that bore a time. A line, or this process, that
+   * becomes later leaves a silence of at least that length, and a heartbeat does not show it.
+   */
+  private long doubtNs;
+
+  private long packetAtNs;
   private long heardNs;
   private long lastMessageNs;
   private long provenNs;
@@ -32,7 +43,7 @@ final class FeedClock {
     this.heartbeatDueNs = heartbeatDueNs;
   }
 
-  /** No tick before this time is still to come. */
+  /** No tick before this time is still to come, unless a line has grown late by many steps. */
   long provenNs() {
     return provenNs;
   }
@@ -52,8 +63,31 @@ final class FeedClock {
     return Math.max(0, days.timeNs() - jitterNs);
   }
 
+  /** Returns the time that the feed has reached if the packet in hand is a heartbeat. */
+  long quietUntilNs() {
+    return Math.max(0, punctualNs() - doubtNs);
+  }
+
+  /**
+   * Notes a packet from the front of the feed, which may bear no time.
+   *
+   * @param afterLoss whether its line has lost those before it, which explains the silence
+   */
+  void onPacket(long nowNs, boolean afterLoss) {
+    long silenceNs = packetAtNs == 0 || afterLoss ? 0 : Math.min(MOST_DOUBT_NS, nowNs - packetAtNs);
+    doubtNs = Math.max(doubtNs, silenceNs);
+    packetAtNs = nowNs;
+  }
+
+  /** Notes that the session has ended, so that no message of it is under way. */
+  void onEnded() {
+    doubtNs = 0;
+    onUpToDate();
+  }
+
   /** Notes the time of a message that came straight from a line. */
   void onLiveMessage(long messageNs) {
+    doubtNs = 0;
     lateNs = Math.max(0, days.timeNs() - messageNs);
     lastingLateNs = Math.min(lateNs, packetLateNs);
     packetLateNs = lateNs;
@@ -68,7 +102,7 @@ final class FeedClock {
   /** Notes that a line has just shown that no message is missing. */
   void onUpToDate() {
     heardNs = Math.max(heardNs, punctualNs() - lastingLateNs);
-    provenNs = Math.max(provenNs, punctualNs() - lateNs);
+    provenNs = Math.max(provenNs, quietUntilNs() - lateNs);
   }
 
   /**

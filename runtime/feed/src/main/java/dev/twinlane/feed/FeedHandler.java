@@ -153,7 +153,7 @@ public final class FeedHandler implements Agent {
     boolean alive = lines.areAlive(nowNs) && numberer.isInStep();
     boolean complete = alive && receiver.missing() == 0;
     if (complete && receiver.hasEnded()) {
-      clock.onUpToDate();
+      clock.onEnded();
     }
     clock.update(complete, isInSession(), numberer.timeNs());
     server.update(

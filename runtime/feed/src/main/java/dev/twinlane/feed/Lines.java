@@ -242,9 +242,13 @@ final class Lines implements Agent {
       } else {
         packets++;
         heardNs = environment.nowNs();
+        boolean skips = receiver.offeredNumber() > lastEnd;
         onNumber(receiver.offeredNumber());
         Lines.this.heardNs = heardNs;
-        frontNs = lastEnd == receiver.next() + receiver.missing() ? heardNs : frontNs;
+        if (lastEnd == receiver.next() + receiver.missing()) {
+          frontNs = heardNs;
+          clock.onPacket(heardNs, skips);
+        }
         // A slower line's copy says nothing of the present.
         if (receiver.missing() == 0
             && !receiver.isHeld()
@@ -305,7 +309,7 @@ final class Lines implements Agent {
         numberer.onLiveMessage();
       } else {
         clock.onIdle();
-        numberer.onQuiet(clock.punctualNs(), receiver.next());
+        numberer.onQuiet(clock.quietUntilNs(), receiver.next());
       }
       if (movedTime) {
         clock.onLiveMessage(numberer.timeNs());

@@ -3,6 +3,7 @@ package dev.twinlane.feed;
 import dev.twinlane.wire.NamedFeed;
 import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.Ticks;
+import java.util.Arrays;
 import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,10 @@ final class Outlet {
   }
 
   /** That of feed 0, whose symbols are the first venue's and whose numbering counts as its. */
-  static final Outlet OF_THE_VENUE = new Outlet(new int[0], 0, Restating.FROM_THE_SECOND_DAY);
+  static final Outlet OF_THE_VENUE = new Outlet("", new int[0], 0, Restating.FROM_THE_SECOND_DAY);
+
+  /** That of a named feed, or empty. */
+  final String name;
 
   /** For each of the handler's symbols, the cluster's number. It is empty if they are the same. */
   private final int[] symbols;
@@ -25,7 +29,8 @@ final class Outlet {
   private final StreamMessage.@Nullable Source numbering;
   private final Restating restating;
 
-  private Outlet(int[] symbols, long id, Restating restating) {
+  private Outlet(String name, int[] symbols, long id, Restating restating) {
+    this.name = name;
     this.restating = restating;
     this.symbols = symbols;
     numbering = id == 0 ? null : new StreamMessage.Source(id);
@@ -33,20 +38,30 @@ final class Outlet {
 
   /** Handlers share a numbering only if they give the same {@code fingerprint}. */
   static Outlet of(NamedFeed feed, int fingerprint) {
-    long id = (long) feed.name().hashCode() << Integer.SIZE ^ feed.symbols().bounds().hashCode();
     return new Outlet(
+        feed.name(),
         feed.symbols().stream().toArray(),
-        positive(31 * id + fingerprint),
+        positive(31 * feed.key() + fingerprint),
         Restating.FROM_THE_SECOND_DAY);
   }
 
   /** Makes that of a handler which shares its numbering with no other. */
   static Outlet alone(NamedFeed feed, long random, Restating restating) {
-    return new Outlet(feed.symbols().stream().toArray(), positive(random), restating);
+    return new Outlet(feed.name(), feed.symbols().stream().toArray(), positive(random), restating);
   }
 
   int symbols() {
     return symbols.length;
+  }
+
+  /** Returns the handler's own number for one of the cluster's symbols, or a negative one. */
+  int own(int symbol) {
+    return symbols.length == 0 ? symbol : Arrays.binarySearch(symbols, symbol);
+  }
+
+  /** Returns whether its source keeps books, and so takes back each order that has ended. */
+  boolean hasBooks() {
+    return restating == Restating.FROM_THE_SECOND_DAY;
   }
 
   /** A feed of FIX data has a number for every symbol that its venue may ever list. */

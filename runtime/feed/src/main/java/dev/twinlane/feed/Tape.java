@@ -63,6 +63,16 @@ final class Tape {
     return lastNs;
   }
 
+  /** Returns how many ticks have been added. */
+  long added() {
+    return added;
+  }
+
+  /** Returns whether the tick that followed so many others is kept, and is from before a time. */
+  boolean isBefore(long place, long timeNs) {
+    return place < added && place >= added - capacity && words[at(place)] < timeNs;
+  }
+
   /** Returns whether a number has ever been the next, as far as it remembers. */
   boolean hasBeenAt(long number) {
     for (int i = 0; i < stretches.size(); i++) {
@@ -77,7 +87,7 @@ final class Tape {
   void add(long timeNs, long firstWord, long size) {
     int at = at(added++);
     if (added - oldQuotesPlace > capacity) {
-      oldQuotes.take(words[at + 1], words[at + 2]);
+      oldQuotes.take(words[at], words[at + 1], words[at + 2]);
       oldQuotesPlace++;
     }
     words[at] = timeNs;
@@ -121,7 +131,7 @@ final class Tape {
     Quotes quotes = oldQuotes.copy();
     long place = oldQuotesPlace;
     for (; place < added && words[at(place)] < timeNs; place++) {
-      quotes.take(words[at(place) + 1], words[at(place) + 2]);
+      quotes.take(words[at(place)], words[at(place) + 1], words[at(place) + 2]);
     }
     boolean known = !voidPlaces.contains(place) && find(0, timeNs).lostUntilNs < timeNs;
     return known ? quotes : new Quotes(symbols);
@@ -133,7 +143,7 @@ final class Tape {
     long end = Math.min(added, stretch.place + number - stretch.number);
     Quotes quotes = oldQuotes.copy();
     for (long place = oldQuotesPlace; place < end; place++) {
-      quotes.take(words[at(place) + 1], words[at(place) + 2]);
+      quotes.take(words[at(place)], words[at(place) + 1], words[at(place) + 2]);
     }
     return voidPlaces.contains(end) ? new Quotes(symbols) : quotes;
   }

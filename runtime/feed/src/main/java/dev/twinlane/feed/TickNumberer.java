@@ -226,7 +226,8 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
     if (due == Leap.NONE) {
       books.forEachQuote(
           (symbol, kind, price, size) ->
-              quotes.take(Ticks.firstWord(kind, symbol, price), Math.min(size, Ticks.MAX_SIZE)));
+              quotes.take(
+                  timeNs, Ticks.firstWord(kind, symbol, price), Math.min(size, Ticks.MAX_SIZE)));
     }
     tape.assume(quotes);
   }

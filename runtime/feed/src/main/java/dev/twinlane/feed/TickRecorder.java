@@ -25,6 +25,9 @@ public final class TickRecorder implements TickPort {
   /** It serves for so long after its source has gone, so that the lanes hear of the gap. */
   private static final long LAST_WORD_NS = 100_000_000;
 
+  /** Each such gap restates every quote. */
+  private static final long GAPS_APART_NS = 100_000_000;
+
   /** Whether lanes are to read this recorder. */
   public enum Role {
     /** The other site's serves. */
@@ -50,6 +53,18 @@ public final class TickRecorder implements TickPort {
   private final TickServer server;
   private final int symbols;
   private final boolean lastsTheNight;
+  private final RepeatedTrades trades;
+
+  /** What the source has quoted since the last loss. */
+  private Quotes quotes;
+
+  /** The tape's next number when it last told of a loss. */
+  private long lostAt;
+
+  /** Whether it has left a trade out behind ticks that followed that loss. */
+  private boolean owesGap;
+
+  private long gapAtNs;
   private boolean inLoss;
   private long presentNs;
 
@@ -58,6 +73,7 @@ public final class TickRecorder implements TickPort {
 
   private long lostUntilNs;
   private long lastTradeNs;
+  private long lastChangeNs;
 
   /** The latest time that the source has told since the last poll, or 0. */
   private long toldNs;
@@ -81,6 +97,8 @@ public final class TickRecorder implements TickPort {
     days = new VenueDays(environment, topology.venueEndpoint(site));
     clock = new FeedClock(days, pace.jitterNs, pace.quietNs);
     tape = new Tape(KEPT_TICKS, symbols);
+    quotes = new Quotes(symbols);
+    trades = new RepeatedTrades(symbols);
     server = new TickServer(topology.settings(), symbols, tape, days, clock, outlet);
     environment.network().listen(StreamMessage.FEED, Names::isLogNode, server);
   }
@@ -116,14 +134,26 @@ public final class TickRecorder implements TickPort {
     return presentNs;
   }
 
-  /** After a loss, trades from before it are left out, since the source may be repeating them. */
+  /** After a loss, a trade that the source may be repeating is left out, and a gap says so. */
   @Override
   public void add(long timeNs, TickKind kind, int symbol, long price, long size) {
     onHeard(timeNs);
-    if (kind != TickKind.TRADE || timeNs >= lostUntilNs || lastTradeNs >= lostUntilNs) {
-      lastTradeNs = kind == TickKind.TRADE ? latestNs : lastTradeNs;
-      tape.add(latestNs, Ticks.firstWord(kind, symbol, price), size);
+    long firstWord = Ticks.firstWord(kind, symbol, price);
+    if (kind != TickKind.TRADE) {
+      lastChangeNs = quotes.isChangedBy(firstWord, size) ? latestNs : lastChangeNs;
+      quotes.take(latestNs, firstWord, size);
+    } else if (trades.take(symbol, timeNs, latestNs)) {
+      lastTradeNs = latestNs;
+    } else {
+      owesGap |= tape.next() != lostAt;
+      return;
     }
+    tape.add(latestNs, firstWord, size);
+  }
+
+  private long openNs() {
+    StreamMessage.Hours today = days.today();
+    return today == null ? 0 : today.openNs();
   }
 
   @Override
@@ -143,28 +173,33 @@ public final class TickRecorder implements TickPort {
   /** The loss is dated by the source, since what follows it may be a backlog of old quotes. */
   @Override
   public void onLoss() {
-    StreamMessage.Hours today = days.today();
-    advanceTo(Math.max(today == null ? 0 : today.openNs(), lastTradeNs + 1));
-    lostUntilNs = latestNs;
+    advanceTo(Math.max(openNs(), lastTradeNs + 1));
     inLoss = true;
     losses++;
-    leap(lostUntilNs);
+    tellLoss();
     forgetQuotes();
+  }
+
+  private void tellLoss() {
+    lostUntilNs = latestNs;
+    leap(lostUntilNs);
+    lostAt = tape.next();
+    owesGap = false;
   }
 
   /** Notes that the source is heard again. If a day has opened meanwhile, that lacks ticks too. */
   private void endLoss() {
-    StreamMessage.Hours today = days.today();
     inLoss = false;
-    if (lastsTheNight && today != null && lostUntilNs < today.openNs()) {
-      advanceTo(today.openNs());
-      lostUntilNs = latestNs;
-      leap(lostUntilNs);
+    trades.onReturn(presentNs, lastsTheNight ? openNs() : 0);
+    if (lastsTheNight && lostUntilNs < openNs()) {
+      advanceTo(openNs());
+      tellLoss();
     }
   }
 
   public void forgetQuotes() {
     tape.assume(new Quotes(symbols));
+    quotes = new Quotes(symbols);
   }
 
   /** The numbers must stay near the time, from which each day's are counted. */
@@ -180,6 +215,11 @@ public final class TickRecorder implements TickPort {
     return lastTradeNs;
   }
 
+  /** Returns when a quote last changed. A snapshot, which only one site may get, changes none. */
+  public long lastChangeNs() {
+    return lastChangeNs;
+  }
+
   /** Serves what has been added. Returns when it is next due. */
   public long poll(Role role, long nowNs) {
     long dueNs = days.poll(nowNs);
@@ -193,6 +233,11 @@ public final class TickRecorder implements TickPort {
     } else if (today != null && today.day() != day) {
       day = today.day();
       leap(0);
+    }
+    if (owesGap && nowNs >= gapAtNs) {
+      gapAtNs = nowNs + GAPS_APART_NS;
+      tellLoss();
+      quotes.repeatOn(tape, latestNs);
     }
     if (toldNs != 0) {
       long aheadNs = toldNs - presentNs;

@@ -1,6 +1,7 @@
 package dev.twinlane.feed;
 
 import dev.twinlane.io.Link;
+import dev.twinlane.wire.NamedFeed;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.StreamMessage;
@@ -66,7 +67,13 @@ final class TickServer extends StreamService {
   /** The venue's time when a lane was first seen ahead of the tape, or 0. */
   private long aheadSinceNs;
 
-  private record Opening(int day, Tape quotes) {}
+  /** That of the last close which was served with no gap. */
+  private @Nullable Presumption closing;
+
+  /** The last day whose opening quotes, or the close before them, a late tick has refuted. */
+  private int doubtedDay;
+
+  private record Opening(Presumption basis, Tape quotes) {}
 
   /** {@code quotesAt} is the tape's number whose quotes the lane has, or 0 if it has none. */
   private record Parked(long sequence, long fromNs, long quotesAt) {}
@@ -86,6 +93,21 @@ final class TickServer extends StreamService {
     partialUntilNs = wholeBooks ? partialUntilNs : tape.lastNs();
     alive = nowAlive;
     healthy = nowHealthy;
+    review(closing);
+    review(opening == null ? null : opening.basis);
+  }
+
+  private void review(@Nullable Presumption presumption) {
+    if (presumption != null && presumption.isRefuted()) {
+      doubtedDay = Math.max(doubtedDay, presumption.day);
+    }
+  }
+
+  @Override
+  protected void introduce(Link link) {
+    if (!outlet.name.isEmpty() && link.dialersVersion() >= NamedFeed.TOLD_SINCE) {
+      StreamMessage.CODEC.send(link, new StreamMessage.FeedName(outlet.name));
+    }
   }
 
   /** A handler that stands by is silent even at night. One without quotes lets no lane rejoin. */
@@ -154,7 +176,7 @@ final class TickServer extends StreamService {
     } else if (!days.isOpen()) {
       return endOf(today.day());
     }
-    return tape.lastNs() < today.openNs()
+    return tape.lastNs() < today.openNs() && !isDoubted(today)
         ? Sequences.first(today.day()) + 1 + (restatesQuotes(today) ? openingTicks : 0)
         : tape.next() + shift(today);
   }
@@ -183,6 +205,11 @@ final class TickServer extends StreamService {
     if (Sequences.number(sequence) <= openingTicks && restatesQuotes(day)) {
       return sendOpeningQuotes(link, sequence, day);
     }
+    boolean doubted = Sequences.number(sequence) == 1 + openingTicks && isDoubted(day);
+    if (doubted && clock.lastMessageNs() < day.openNs()) {
+      // The tape never had the next number, so the lane is parked there.
+      return gap(link, sequence);
+    }
     long number = sequence - shift(day);
     noteReached(day, number);
     // A lane that has had ticks which this tape never had may lack those that followed them, or
@@ -201,7 +228,9 @@ final class TickServer extends StreamService {
             : pass(link, sequence, close, true);
       }
       long to = onward.number() + shift(day);
-      if (unknown && to < close && Math.max(fromNs, onward.lostUntilNs()) <= day.closeNs()) {
+      if ((unknown || doubted)
+          && to < close
+          && Math.max(fromNs, onward.lostUntilNs()) <= day.closeNs()) {
         Parked last = parkedAt(link, sequence);
         boolean hasQuotes = last != null && last.quotesAt == onward.number();
         return pass(
@@ -217,7 +246,7 @@ final class TickServer extends StreamService {
           link,
           sequence,
           Math.min(close, to),
-          unknown || beginsInPart || onward.lostUntilNs() >= day.openNs());
+          unknown || doubted || beginsInPart || onward.lostUntilNs() >= day.openNs());
     }
     int sent = tape.encode(number, sequence, day.closeNs());
     if (sent > 0) {
@@ -227,6 +256,9 @@ final class TickServer extends StreamService {
     }
     boolean whole = clock.provenNs() >= day.closeNs();
     if (sent == 0 && (whole || days.timeNs() - CLOSE_WAIT_NS >= day.closeNs())) {
+      if (whole && (closing == null || closing.day <= day.day())) {
+        closing = new Presumption(tape, day.closeNs(), day.day() + 1);
+      }
       return pass(link, sequence, close, !whole || unknown);
     }
     return sequence + sent;
@@ -246,7 +278,7 @@ final class TickServer extends StreamService {
       Quotes quotes =
           tape.next() == 0
               ? new Quotes(openingTicks / Quotes.PER_SYMBOL)
-              : tape.quotesAt(tape.next());
+              : inTodaysShares(tape.quotesAt(tape.next()));
       List<byte[]> runs = quotes.asRuns(outlet.hasOnlyListedSymbols());
       for (byte[] run : runs) {
         UnsafeBuffer ticks = new UnsafeBuffer(run);
@@ -294,8 +326,8 @@ final class TickServer extends StreamService {
   private long restate(
       Link link, long from, long fromNs, Tape.Onward onward, StreamMessage.Hours day) {
     // The quotes are those of the tape's next tick, which a loss may part from that time.
-    long heldNs = Math.max(fromNs - 1, onward.lostUntilNs());
-    Tape quotes = tape.quotesAt(onward.number()).restated(heldNs);
+    long heldNs = Math.max(Math.max(day.openNs(), fromNs - 1), onward.lostUntilNs());
+    Tape quotes = inTodaysShares(tape.quotesAt(onward.number())).restated(heldNs);
     long to = onward.number() + shift(day);
     long sequence = gap(link, from);
     for (long side = 1; side <= openingTicks && sequence < to; sequence++) {
@@ -326,9 +358,32 @@ final class TickServer extends StreamService {
     return outlet.restatesAtTheOpenOf(day.day()) && clock.provenNs() >= day.openNs();
   }
 
+  private boolean isDoubted(StreamMessage.Hours day) {
+    return day.day() == doubtedDay && restatesQuotes(day);
+  }
+
+  /**
+   * Empties the quotes that may be from before a split. Books show the orders that rest now, once
+   * they have changed since the close. Any other source may quote the old shares until the open.
+   */
+  private Quotes inTodaysShares(Quotes quotes) {
+    for (StreamMessage.Hours day : days.all()) {
+      long splitNs = outlet.hasBooks() ? days.closeBefore(day.day()) : day.openNs();
+      day.splits()
+          .forEach(
+              (symbol, split) -> {
+                if (split.changesShares() && outlet.own(symbol) >= 0) {
+                  quotes.emptyBefore(outlet.own(symbol), splitNs);
+                }
+              });
+    }
+    return quotes;
+  }
+
   private long sendOpeningQuotes(Link link, long sequence, StreamMessage.Hours day) {
-    if (opening == null || opening.day != day.day()) {
-      opening = new Opening(day.day(), tape.quotesBefore(day.openNs()).restated(day.openNs()));
+    if (opening == null || opening.basis.day != day.day()) {
+      Tape quotes = inTodaysShares(tape.quotesBefore(day.openNs())).restated(day.openNs());
+      opening = new Opening(new Presumption(tape, day.openNs(), day.day()), quotes);
     }
     int sent = opening.quotes.encode(Sequences.number(sequence), sequence, Long.MAX_VALUE);
     outlet.renumber(opening.quotes.run, sent);

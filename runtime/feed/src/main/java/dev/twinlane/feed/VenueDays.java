@@ -7,6 +7,7 @@ import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.StreamMessage;
+import java.util.Collection;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.agrona.DirectBuffer;
@@ -78,6 +79,19 @@ final class VenueDays implements LinkHandler, Agent {
     return today;
   }
 
+  /** Returns the days that it has heard of. */
+  Collection<StreamMessage.Hours> all() {
+    return days.values();
+  }
+
+  /** Returns when the day before one closed, or 0 if it has not heard. */
+  long closeBefore(int day) {
+    StreamMessage.Hours known = days.get(day - 1);
+    return known == null
+        ? 0
+        : Math.min(known.closeNs(), Objects.requireNonNull(days.get(day)).openNs());
+  }
+
   boolean isOpen() {
     return today != null && today.closeNs() == StreamMessage.Hours.OPEN;
   }
@@ -115,6 +129,10 @@ final class VenueDays implements LinkHandler, Agent {
     } else if (message instanceof StreamMessage.Hours hours) {
       days.put(hours.day(), hours);
       today = days.get(days.lastKey());
+      if (hours.day() > 1 && hours.equals(today) && !hours.splits().isEmpty()) {
+        // Its close says which quotes are from before the splits.
+        hours(hours.day() - 1);
+      }
     }
   }
 }

@@ -61,6 +61,16 @@ final class Lane implements Agent, LinkHandler {
         .orElseThrow();
   }
 
+  /** Returns the size of each bid that it has heard of a symbol, restated ones included. */
+  List<Long> bidSizes(int symbol) {
+    return story.stream()
+        .map(Heard::what)
+        .filter(
+            what -> what instanceof Tick tick && tick.symbol == symbol && tick.kind == TickKind.BID)
+        .map(what -> ((Tick) what).size)
+        .toList();
+  }
+
   /** Pings, and returns whether an echo has come, and so all that was sent before it. */
   boolean hasEcho() {
     StreamMessage.CODEC.send(dialer.link(), new StreamMessage.Ping(0));

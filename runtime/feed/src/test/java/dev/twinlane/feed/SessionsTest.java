@@ -12,6 +12,7 @@ import dev.twinlane.feed.mold.RecentMessages;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.BookNews;
+import dev.twinlane.wire.Lineage;
 import dev.twinlane.wire.Ticks;
 import java.time.Duration;
 import java.util.List;
@@ -105,6 +106,83 @@ class SessionsTest {
     rig.run(1000);
 
     expectEachTradeOnce("open", "close");
+  }
+
+  @Test
+  void aLateHeartbeatAheadOfTheLastTradeProvesNoClose() {
+    trade(10, 10);
+    becomeLateBehindAHeartbeat();
+    trade(1, 20);
+    rig.close();
+    rig.run(2500);
+
+    expectEachTradeOnce("open", "close");
+  }
+
+  @Test
+  void aLateHeartbeatAheadOfTheNightsLastMessageProvesNoOpen() {
+    turnSession();
+    quoteAndClose();
+    becomeLateBehindAHeartbeat();
+    rig.flow.writer.add(1, 'B', 9, "AAA", 490_000).delete(ORDER);
+    rig.run(20);
+    rig.open();
+    rig.run(2500);
+
+    expectSizes(9, 0);
+  }
+
+  private void becomeLateBehindAHeartbeat() {
+    rig.lines = List.of(Rig.B);
+    rig.lineBLateNs = 800 * Rig.MS;
+    rig.run(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aMessageThatRefutesTheOpeningQuotesBringsAGapAndTheTrueOnes(boolean thenQuiet) {
+    turnSession();
+    quoteAndClose();
+    rig.run(1000);
+    rig.open();
+    rig.run(200);
+    rig.timeErrorNs = -500 * Rig.MS;
+    rig.run(10);
+    rig.flow.writer.add(1, 'B', 9, "AAA", 490_000).delete(ORDER);
+    rig.run(10);
+    rig.timeErrorNs = 0;
+    trade(thenQuiet ? 0 : 10, 100);
+    rig.run(1000);
+
+    assertThat(rig.lane(NORTH).events).startsWith("open", "close", "open", "gap");
+    assertThat(rig.lane(NORTH).bidSizes(0)).endsWith(5L, 9L);
+  }
+
+  @Test
+  void aTradeThatComesAfterItsDayWasClosedIsToldAsAGapAtTheNextOpen() {
+    rig.run(1000);
+    rig.close();
+    rig.timeErrorNs = -500 * Rig.MS;
+    rig.run(10);
+    trade(1, 10);
+    rig.timeErrorNs = 0;
+    rig.run(1000);
+    rig.open();
+    trade(10, 100);
+
+    assertThat(rig.lane(NORTH).events).startsWith("open", "close", "open", "gap");
+  }
+
+  @Test
+  void anOpenAfterASplitRestatesOnlyTheQuotesThatHaveChangedSinceTheClose() {
+    turnSession();
+    quoteAndClose();
+    rig.flow.writer.add(2, 'S', 7, "BBB", 510_000);
+    rig.run(100);
+    rig.open(Map.of(0, new Lineage.Split(1, 4, 1), 1, new Lineage.Split(1, 4, 1)));
+    rig.run(200);
+
+    expectSizes(0, 7);
   }
 
   @Test
@@ -324,13 +402,7 @@ class SessionsTest {
     nodes.forEach(FakeNode::restart);
     trade(40, 100);
 
-    assertThat(rig.lane(NORTH).story)
-        .map(Lane.Heard::what)
-        .filteredOn(
-            what ->
-                what instanceof Lane.Tick tick && tick.symbol() == 0 && tick.kind() == TickKind.BID)
-        .map(what -> ((Lane.Tick) what).size())
-        .endsWith(5L, bidSize);
+    assertThat(rig.lane(NORTH).bidSizes(0)).endsWith(5L, bidSize);
   }
 
   @Test

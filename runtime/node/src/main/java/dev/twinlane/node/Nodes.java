@@ -95,7 +95,7 @@ public final class Nodes {
           new LaneFeed(
               new EitherHandler(environment, topology, site, feed),
               settings,
-              share.addNamed(settings),
+              share.addNamed(topology.feed(feed).symbols(), settings),
               taps ? namedTap(environment, topology, site, recent, feed, lane) : null));
     }
     return new LogLane(environment, topology, logConfig(topology), site, lane, inputs, side, hooks);

@@ -257,10 +257,7 @@ public record ClusterConfig(
 
   /** Returns whether an endpoint is a feed handler, which is no lane and has no log. */
   public static boolean isFeedHandler(Topology topology, String endpoint) {
-    int feed = Topology.feedAt(endpoint);
-    return topology.handledFeeds().anyMatch(handled -> handled == feed)
-        && Stream.of(Site.values())
-            .anyMatch(site -> topology.feedEndpoint(site, feed).equals(endpoint));
+    return topology.feedServedAt(endpoint) >= 0;
   }
 
   /** Returns whether an endpoint is a member of the gateway, which is no lane. */

@@ -73,6 +73,7 @@ public final class Json {
   private static final String NO_GATEWAY = "no gateway";
   private static final String NO_GLIMPSE = "no glimpse";
   private static final String NO_FEED_HANDLER = "no feed handler";
+  private static final String NONE_VACANT = "none vacant";
 
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
@@ -84,6 +85,7 @@ public final class Json {
           .addMixIn(Topology.class, AddedTopology.class)
           .addMixIn(ClusterConfig.class, AddedConfig.class)
           .addMixIn(FeedSettings.Access.class, AddedAccess.class)
+          .addMixIn(NamedFeed.class, AddedNamedFeed.class)
           .addMixIn(Instrument.class, AddedInstrument.class)
           .addMixIn(FixSettings.class, AddedFixSettings.class)
           .addMixIn(SessionRules.class, AddedSessionRules.class)
@@ -101,6 +103,7 @@ public final class Json {
                   .addValue(WHOLE_REPLACES, false)
                   .addValue(NO_GLIMPSE, FeedSettings.Glimpse.NONE)
                   .addValue(NO_FEED_HANDLER, false)
+                  .addValue(NONE_VACANT, 0)
                   .addValue(USUAL_PRICING, Pricing.USUAL)
                   .addValue(NO_LINEAGE, Lineage.NONE)
                   .addValue(EMPTY_LIST, List.of()))
@@ -163,6 +166,13 @@ public final class Json {
     @JacksonInject(value = NO_GLIMPSE, useInput = OptBoolean.TRUE)
     @JsonInclude(value = JsonInclude.Include.CUSTOM, valueFilter = Usual.class)
     FeedSettings.Glimpse glimpse();
+  }
+
+  /** Likewise. */
+  interface AddedNamedFeed {
+    @JacksonInject(value = NONE_VACANT, useInput = OptBoolean.TRUE)
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+    int vacantBefore();
   }
 
   /** Likewise. A share is written as such a release would write it. */

@@ -168,7 +168,7 @@ final class RunningNode implements Closeable {
       warmUpTheGateway(environment);
       return Nodes.gateway(environment, topology, site, config.venuesOf(node), passwords);
     } else if (ClusterConfig.isFeedHandler(topology, Names.endpoint(node, lane))) {
-      return feedHandler(environment, site, Topology.feedAt(Names.endpoint(node, lane)));
+      return feedHandler(environment, site, topology.feedServedAt(Names.endpoint(node, lane)));
     } else if (worker == 0) {
       String endpoint = Names.endpoint(node, lane);
       List<Disk> disks =

@@ -8,8 +8,11 @@ import dev.twinlane.io.Site;
  *
  * @param logNode the number of the log nodes that run its handlers
  * @param symbols those that it gives ticks for. No other feed has them
+ * @param vacantBefore how many lower endpoints no feed has any more. A feed keeps its endpoints for
+ *     life, so that nodes find each other's handlers while their settings differ
  */
-public record NamedFeed(String name, Kind kind, int logNode, SymbolRanges symbols) {
+public record NamedFeed(
+    String name, Kind kind, int logNode, SymbolRanges symbols, int vacantBefore) {
   /** What its handlers read. */
   public enum Kind {
     ITCH,
@@ -23,4 +26,20 @@ public record NamedFeed(String name, Kind kind, int logNode, SymbolRanges symbol
 
   /** The cluster version from which lanes read named feeds. */
   public static final int SINCE = 5;
+
+  /** The cluster version from which handlers say which feed they serve, and the log does too. */
+  public static final int TOLD_SINCE = 6;
+
+  public NamedFeed(String name, Kind kind, int logNode, SymbolRanges symbols) {
+    this(name, kind, logNode, symbols, 0);
+  }
+
+  public NamedFeed withVacantBefore(int count) {
+    return new NamedFeed(name, kind, logNode, symbols, count);
+  }
+
+  /** Returns a hash of its name and its symbols. */
+  public long key() {
+    return (long) name.hashCode() << Integer.SIZE ^ symbols.bounds().hashCode();
+  }
 }

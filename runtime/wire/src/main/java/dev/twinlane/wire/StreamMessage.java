@@ -158,6 +158,13 @@ public sealed interface StreamMessage {
   record Quotes(Source source, long next, long timeNs, List<byte[]> runs)
       implements StreamMessage {}
 
+  /**
+   * A named feed's handler says first which feed it serves, to a dialer that knows {@link
+   * NamedFeed#TOLD_SINCE}.
+   */
+  @Tag(123)
+  record FeedName(String name) implements StreamMessage {}
+
   /** A feed handler asks the venue's feed for the {@link Hours} of a day that has opened. */
   @Tag(116)
   record AskHours(int day) implements StreamMessage {}

@@ -76,7 +76,11 @@ public abstract class StreamService implements LinkHandler, Agent {
   @Override
   public final void onOpen(Link link) {
     subscribers.put(link, new Subscriber(link));
+    introduce(link);
   }
+
+  /** Sends what a new link must hear before anything else. */
+  protected void introduce(Link link) {}
 
   @Override
   public final void onFrame(Link link, DirectBuffer buffer, int offset, int length) {

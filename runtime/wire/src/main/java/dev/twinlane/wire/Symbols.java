@@ -67,6 +67,10 @@ public final class Symbols {
     return bits.toByteArray();
   }
 
+  public Symbols within(SymbolRanges ranges) {
+    return of(bits.stream().filter(ranges::has).toArray());
+  }
+
   public boolean isSameAs(Symbols other) {
     return bits.equals(other.bits);
   }

@@ -124,7 +124,24 @@ public record Topology(
   public String feedEndpoint(Site site, int feed) {
     return feed == 0
         ? feedEndpoint(site)
-        : Names.endpoint(Names.logNode(site, feed(feed).logNode()), FEED_HANDLER + feed);
+        : Names.endpoint(Names.logNode(site, feed(feed).logNode()), FEED_HANDLER + handlerOf(feed));
+  }
+
+  /** Returns the number of a feed's handlers, which lasts while other feeds come and go. */
+  public int handlerOf(int feed) {
+    return feed == 0 ? 0 : feed + feed(feed).vacantBefore();
+  }
+
+  /** Returns the feed whose handler an endpoint is, or -1. */
+  public int feedServedAt(String endpoint) {
+    return handledFeeds()
+        .filter(
+            feed ->
+                Names.siteOf(endpoint)
+                    .filter(site -> feedEndpoint(site, feed).equals(endpoint))
+                    .isPresent())
+        .findAny()
+        .orElse(-1);
   }
 
   public NamedFeed feed(int number) {
@@ -143,7 +160,7 @@ public record Topology(
     return hasFeed || feeds.stream().anyMatch(feed -> feed.kind() != NamedFeed.Kind.FIX);
   }
 
-  /** Returns the feed whose handler an endpoint would be. It is negative for any other endpoint. */
+  /** Returns the {@link #handlerOf} that an endpoint would be. It is negative for any other. */
   public static int feedAt(String endpoint) {
     return Names.laneOf(endpoint) - FEED_HANDLER;
   }

@@ -32,10 +32,12 @@ import dev.twinlane.wire.SymbolRanges;
 import dev.twinlane.wire.Topology;
 import dev.twinlane.wire.VenueSymbols;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -80,9 +82,9 @@ final class FeedsCluster {
           TrueFeed feed = cluster.feeds.get(number - 1);
           return Nodes.feedHandler(
               env,
-              cluster.topology,
+              cluster.topologyAt(site),
               site,
-              number,
+              cluster.numberAt(site, number),
               ItchPublisher.settings(feed, number),
               Passwords.NONE);
         }
@@ -104,6 +106,9 @@ final class FeedsCluster {
   private final Map<String, RecentFeed> recent = new HashMap<>();
   private final List<FakeEndpoint<AdminLine<GatewayControl>>> controls = new ArrayList<>();
   private int day;
+
+  /** The sites whose nodes start with the feeds in the opposite order. */
+  final Set<Site> reversed = EnumSet.noneOf(Site.class);
 
   FeedsCluster(long seed, int logNodes, List<Kind> kinds) {
     this(seed, logNodes, kinds, Topology::logNodeFor);
@@ -196,7 +201,8 @@ final class FeedsCluster {
       String node = topology.logNodes().name(site, lane);
       world.start(
           topology.logNodes().endpoint(site, lane),
-          env -> Nodes.logLane(env, topology, site, lane, recent(node), new LaneHooks() {}));
+          env ->
+              Nodes.logLane(env, topologyAt(site), site, lane, recent(node), new LaneHooks() {}));
       world.start(
           Names.endpoint(Names.worker(site, 1), lane),
           env -> Nodes.workerLane(env, topology, new WorkerLaneId(site, 1, lane), new Hooks()));
@@ -226,8 +232,19 @@ final class FeedsCluster {
     for (Site site : Site.values()) {
       handlers.add(
           world.start(
-              topology.feedEndpoint(site, number), env -> kind.handler(env, this, site, number)));
+              topology.feedEndpoint(site, number),
+              env -> kind.handler(env, this, site, numberAt(site, number))));
     }
+  }
+
+  Topology topologyAt(Site site) {
+    return topology.withFeeds(
+        topology.handledFeeds().mapToObj(feed -> topology.feed(numberAt(site, feed))).toList());
+  }
+
+  /** Converts between a feed's number here and in a site's settings. */
+  int numberAt(Site site, int number) {
+    return reversed.contains(site) ? feeds.size() + 1 - number : number;
   }
 
   List<String> logNodes(Site site) {

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** What strategies hear of a feed that a firm's own adapter decodes. */
 @ResourceLock(FeedsCluster.HEAP)
 class OwnFeedTest {
-  private static FeedsCluster trading(TextVendor.Way way) {
+  private static FeedsCluster trading(FeedsCluster.Kind way) {
     FeedsCluster cluster = new FeedsCluster(1, 1, List.of(way));
     cluster.open();
     cluster.runMs(300);
@@ -61,6 +61,44 @@ class OwnFeedTest {
     assertThat(cluster.of(feed).lastTrade(feed)).isGreaterThan(feed.events.size() - 30);
     cluster.settleAndJudge();
     assertThat(cluster.of(feed).gaps).isEqualTo(1);
+  }
+
+  @Test
+  void quotesAloneShowThatASiteHasLostItsWay() {
+    FeedsCluster cluster = trading(TextVendor.Way.TCP.allowingSilence(10_000 * MILLISECOND_NS));
+    TrueFeed feed = cluster.feeds.get(0);
+    feed.trades = false;
+    cluster.runMs(500);
+    feed.muted = servingSite(cluster);
+    cluster.runMs(450);
+    assertThat(cluster.of(feed).gaps).isEqualTo(1);
+    cluster.settleAndJudge();
+  }
+
+  @Test
+  void theOtherSitesSnapshotIsNoNewsInAQuietFeed() {
+    FeedsCluster cluster = trading(TextVendor.Way.TCP.allowingSilence(10_000 * MILLISECOND_NS));
+    TrueFeed feed = cluster.feeds.get(0);
+    feed.busy = false;
+    cluster.runMs(50);
+    feed.heartbeats = false;
+    FakeNode other = cluster.world.node(Names.logNode(servingSite(cluster).other()));
+    cluster.runMs(500);
+    other.crash();
+    other.restart();
+    cluster.runMs(2000);
+    assertThat(cluster.of(feed).gaps).isZero();
+  }
+
+  @Test
+  void withOneConnectionAServerThatHasHungGivesWayToTheOtherSites() {
+    FeedsCluster cluster = trading(TextVendor.Way.ONE_CONNECTION);
+    TrueFeed feed = cluster.feeds.get(0);
+    cluster.runMs(3500);
+    feed.muted = servingSite(cluster);
+    cluster.runMs(1500);
+    assertThat(cluster.of(feed).lastTrade(feed)).isGreaterThan(feed.events.size() - 30);
+    cluster.settleAndJudge();
   }
 
   @Test

@@ -104,6 +104,36 @@ class SeveralFeedsTest {
   }
 
   @Test
+  void sitesThatNumberTheFeedsDifferentlyGiveEachTickOnce() {
+    FeedsCluster cluster = new FeedsCluster(1, 1, Collections.nCopies(2, TextVendor.Way.TCP));
+    renumberSiteBySite(cluster);
+  }
+
+  @Test
+  void aFeedKeepsItsPlaceInTheLogUnderAnotherNumber() {
+    FeedsCluster cluster = new FeedsCluster(1, 1, Collections.nCopies(2, FeedsCluster.ITCH));
+    renumberSiteBySite(cluster);
+    assertThat(cluster.ofAll().gaps).isZero();
+  }
+
+  private static void renumberSiteBySite(FeedsCluster cluster) {
+    cluster.open();
+    cluster.runMs(500);
+    for (Site site : Site.values()) {
+      cluster.reversed.add(site);
+      FakeNode node = cluster.world.node(Names.logNode(site));
+      node.crash();
+      node.restart();
+      cluster.runMs(4000);
+      cluster.judge();
+      for (TrueFeed feed : cluster.feeds) {
+        assertThat(cluster.of(feed).lastTrade(feed)).isGreaterThan(feed.events.size() - 30);
+      }
+    }
+    cluster.settleAndJudge();
+  }
+
+  @Test
   void backlogsAreMergedByTheirTimes() {
     // The first log nodes then have lane 0, and nothing else.
     FeedsCluster cluster = new FeedsCluster(1, 2, THREE, (shape, feed) -> 2);

@@ -52,6 +52,31 @@ final class TextVendor implements Agent, ByteStream.Handler {
 
     @Override
     public Agent handler(Environment env, FeedsCluster cluster, Site site, int number) {
+      return handler(env, cluster, site, number, HEARTBEAT_NS);
+    }
+
+    /** Returns this way for handlers that let the source say nothing for so long. */
+    FeedsCluster.Kind allowingSilence(long silenceNs) {
+      return new FeedsCluster.Kind() {
+        @Override
+        public NamedFeed.Kind kind() {
+          return Way.this.kind();
+        }
+
+        @Override
+        public void startSource(World world, TrueFeed feed, int number) {
+          Way.this.startSource(world, feed, number);
+        }
+
+        @Override
+        public Agent handler(Environment env, FeedsCluster cluster, Site site, int number) {
+          return Way.this.handler(env, cluster, site, number, silenceNs);
+        }
+      };
+    }
+
+    private Agent handler(
+        Environment env, FeedsCluster cluster, Site site, int number, long heartbeatNs) {
       TrueFeed feed = cluster.feeds.get(number - 1);
       var access =
           this == TWO_LINES
@@ -64,19 +89,21 @@ final class TextVendor implements Agent, ByteStream.Handler {
               "",
               this == TWO_LINES ? Map.of() : Map.of("user", site.label()),
               feed.tickers().stream().map(Instrument::named).toList(),
-              HEARTBEAT_NS,
+              heartbeatNs,
               this == ONE_CONNECTION,
               false,
               "",
               access,
               access);
-      return new OwnFeedHandler(env, cluster.topology, site, number, settings);
+      return new OwnFeedHandler(
+          env, cluster.topologyAt(site), site, cluster.numberAt(site, number), settings);
     }
   }
 
   private static final class Session {
     final StringBuilder unsent = new StringBuilder();
     long number = 1;
+    String subscription = "";
   }
 
   private final Environment environment;
@@ -123,7 +150,7 @@ final class TextVendor implements Agent, ByteStream.Handler {
       all.forEach(session -> session.number += feed.skips ? 1 : 0);
       feed.skips = false;
       all.forEach(session -> write(session, event));
-    } else if (nowNs >= heartbeatAtNs) {
+    } else if (feed.heartbeats && nowNs >= heartbeatAtNs) {
       heartbeatAtNs = nowNs + HEARTBEAT_NS;
       all.forEach(session -> session.unsent.append(session.number + " H " + timeNs() + "\n"));
     }
@@ -133,7 +160,8 @@ final class TextVendor implements Agent, ByteStream.Handler {
     }
     sessions.forEach(
         (stream, session) -> {
-          if (feed.heard && !session.unsent.isEmpty()) {
+          boolean muted = feed.muted != null && session.subscription.contains(feed.muted.label());
+          if (feed.heard && !muted && !session.unsent.isEmpty()) {
             UnsafeBuffer bytes = take(session);
             stream.write(bytes, 0, bytes.capacity());
           }
@@ -176,6 +204,7 @@ final class TextVendor implements Agent, ByteStream.Handler {
       sessions.keySet().retainAll(List.of(stream));
     }
     Session session = sessions.computeIfAbsent(stream, any -> new Session());
+    session.subscription = buffer.getStringWithoutLengthAscii(offset, length);
     for (int symbol : feed.symbols) {
       for (TickKind side : List.of(TickKind.BID, TickKind.ASK)) {
         int serial = feed.quoteAfter(feed.events.size(), symbol, side);

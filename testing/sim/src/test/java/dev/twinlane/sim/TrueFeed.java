@@ -1,11 +1,13 @@
 package dev.twinlane.sim;
 
 import dev.twinlane.api.TickKind;
+import dev.twinlane.io.Site;
 import dev.twinlane.wire.VenueSymbols;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one feed's source has said, as a plain list. Each event has its place in the list as its
@@ -26,6 +28,12 @@ final class TrueFeed {
   boolean busy = true;
 
   boolean heard = true;
+
+  boolean trades = true;
+  boolean heartbeats = true;
+
+  /** The site to which a {@link TextVendor} says nothing, though it accepts its connections. */
+  @Nullable Site muted;
 
   /** Whether a {@link TextVendor} is to leave a number out. */
   boolean skips;
@@ -62,7 +70,7 @@ final class TrueFeed {
     int serial = events.size() + 1;
     boolean first = serial <= 2 * symbols.length;
     int symbol = symbols[first ? (serial - 1) / 2 : random.nextInt(symbols.length - 1)];
-    TickKind kind = TickKind.values()[first ? serial % 2 : random.nextInt(3)];
+    TickKind kind = TickKind.values()[first ? serial % 2 : random.nextInt(trades ? 3 : 2)];
     int away = 100 * (1 + random.nextInt(SPREAD_CENTS));
     int price = 1_000_000 + (kind == TickKind.BID ? -away : kind == TickKind.ASK ? away : 0);
     events.add(new Event(serial, symbol, kind, price));

@@ -57,6 +57,30 @@ final class NamedFeedTables {
     if (top.has("feeds")) {
       readTables(shape, before == null ? List.of() : before.topology().feeds());
     }
+    if (before != null) {
+      keepEndpoints(before.topology());
+    }
+  }
+
+  /** Feeds that exist keep their handlers' numbers, wherever the file has them. New ones follow. */
+  private void keepEndpoints(Topology before) {
+    Map<String, Integer> handlers = new HashMap<>();
+    for (int feed = 1; feed <= before.feeds().size(); feed++) {
+      handlers.put(before.feed(feed).name(), before.handlerOf(feed));
+    }
+    int last = before.handlerOf(before.feeds().size());
+    Map<Integer, Map.Entry<NamedFeed, FeedOrigin>> byHandler = new TreeMap<>();
+    for (int i = 0; i < feeds.size(); i++) {
+      Integer kept = handlers.remove(feeds.get(i).name());
+      byHandler.put(kept == null ? ++last : kept, Map.entry(feeds.get(i), origins.get(i)));
+    }
+    feeds.clear();
+    origins.clear();
+    byHandler.forEach(
+        (handler, one) -> {
+          feeds.add(one.getKey().withVacantBefore(handler - feeds.size() - 1));
+          origins.add(one.getValue());
+        });
   }
 
   /** The feeds of {@code before} stay on their log nodes, unless the file names others. */

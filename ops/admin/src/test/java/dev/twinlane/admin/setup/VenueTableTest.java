@@ -342,6 +342,30 @@ class VenueTableTest {
         .containsExactly("north.log", "south.log");
   }
 
+  @Test
+  void aFeedKeepsItsEndpointsWhileOthersComeAndGo() throws IOException {
+    String both =
+        TWO_FEEDS.replace(
+            "[\"AAA\", \"CCC\"]\nlistings = [{ name = \"AAA\"",
+            "[\"BBB\", \"CCC\"]\nlistings = [{ name = \"BBB\"");
+    String alone =
+        both.substring(0, both.indexOf("[feeds")) + both.substring(both.indexOf("[feeds.rest]"));
+    apply(alone);
+    ClusterConfig grown = apply(both).config();
+    assertThat(grown.topology().feeds()).extracting("name").containsExactly("rest", "one");
+    assertThat(grown.itch(2).orElseThrow().symbols()).containsExactly("AAA", "CCC");
+    // The former release can read these settings.
+    assertThat(directory.resolve("prod").resolve(ClusterFiles.CONFIG_FILE))
+        .content()
+        .doesNotContain("vacantBefore");
+
+    ClusterConfig shrunk = apply(alone.replace("feeds.rest", "feeds.one")).config();
+    assertThat(shrunk.topology().feedEndpoint(Site.NORTH, 1)).isEqualTo("north.log/65");
+    assertThat(shrunk.topology().feedServedAt("north.log/65")).isEqualTo(1);
+    assertThat(grown.endpoints()).containsAllEntriesOf(shrunk.endpoints());
+    assertThat(ClusterFiles.read(directory.resolve("prod"))).isEqualTo(shrunk);
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -4,7 +4,6 @@ import dev.twinlane.feed.own.OwnFeedSettings;
 import dev.twinlane.io.Datagrams;
 import dev.twinlane.io.Names;
 import dev.twinlane.server.ClusterConfig;
-import dev.twinlane.wire.Topology;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -25,16 +24,17 @@ final class FeedCheck {
   static List<Finding> of(ClusterConfig config, String node) {
     List<Finding> findings = new ArrayList<>();
     for (String endpoint : ClusterConfig.endpointsOf(config.topology(), node)) {
-      if (ClusterConfig.isFeedHandler(config.topology(), endpoint)) {
+      int number = config.topology().feedServedAt(endpoint);
+      if (number >= 0) {
         config
-            .itch(Topology.feedAt(endpoint))
+            .itch(number)
             .map(feed -> feed.at(Names.siteOf(node).orElseThrow()))
             .ifPresent(
                 access ->
                     access
                         .lines()
                         .forEach(line -> findings.add(line(line, access.interfaceOf(line)))));
-        OwnFeedSettings own = config.own(Topology.feedAt(endpoint)).orElse(null);
+        OwnFeedSettings own = config.own(number).orElse(null);
         if (own != null) {
           OwnFeedSettings.Access access = own.at(Names.siteOf(node).orElseThrow());
           access.lines().forEach(line -> findings.add(line(line, access.networkInterface())));

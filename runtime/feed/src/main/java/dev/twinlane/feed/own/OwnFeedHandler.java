@@ -15,11 +15,14 @@ import dev.twinlane.wire.Topology;
 public final class OwnFeedHandler implements Agent {
   private static final long JITTER_NS = 50_000_000;
 
-  /** Two sites that date their ticks on arrival differ by less. */
-  private static final long CLOCKS_APART_NS = 100_000_000;
-
-  /** A handler is unfit once it has lacked one of the other's trades for so long. */
+  /** A handler is unfit once it has lacked one of the other's ticks for so long. */
   private static final long BEHIND_NS = 100_000_000;
+
+  /** With one connection, a source has so long to answer a site that has taken its turn. */
+  private static final long FIRST_WORD_NS = 3_000_000_000L;
+
+  /** The other site has so long to dial and take a turn that this one has given up. */
+  private static final long GIVING_WAY_NS = 1_000_000_000;
 
   private final Environment environment;
   private final String name;
@@ -27,18 +30,22 @@ public final class OwnFeedHandler implements Agent {
   private final TickRecorder recorder;
   private final Hookup hookup;
   private final Turns turns;
+  private final long quietNs;
+  private final Arrears trades = new Arrears();
+  private final Arrears quotes = new Arrears();
 
-  /** The time of a trade that the twin has read, and since when this handler has lacked it. */
-  private long awaitedNs;
+  /** With one connection, when its source must have spoken, and until when it has failed to. */
+  private long wordDueNs;
 
-  private long awaitedSinceNs;
+  private long unansweredUntilNs;
 
   public OwnFeedHandler(
       Environment environment, Topology topology, Site site, int feed, OwnFeedSettings settings) {
     this.environment = environment;
     name = topology.feed(feed).name();
     oneConnection = settings.oneConnection();
-    var pace = new TickRecorder.Pace(JITTER_NS, Hookup.quietNs(settings), true);
+    quietNs = Hookup.quietNs(settings);
+    var pace = new TickRecorder.Pace(JITTER_NS, quietNs, true);
     recorder = new TickRecorder(environment, topology, site, feed, pace);
     hookup = new Hookup(environment, name, settings, site, recorder);
     turns = new Turns(environment, topology, site, feed);
@@ -52,7 +59,7 @@ public final class OwnFeedHandler implements Agent {
 
   @Override
   public long poll(long nowNs) {
-    long dueNs = turns.poll(fitness(nowNs), recorder.lastTradeNs(), nowNs);
+    long dueNs = turns.poll(fitness(nowNs), recorder, nowNs);
     dueNs = Math.min(dueNs, hookup.poll(mayDial(nowNs), !oneConnection || turns.holds(), nowNs));
     TickRecorder.Role role =
         !turns.holds()
@@ -73,18 +80,34 @@ public final class OwnFeedHandler implements Agent {
     if (!recorder.hearsTheVenue(nowNs)) {
       return Turns.Fitness.CUT_OFF;
     }
-    boolean fit = oneConnection ? hookup.isDialled() : hookup.isLive(nowNs) && !isBehind(nowNs);
+    boolean fit =
+        oneConnection
+            ? !isUnanswered(nowNs) && hookup.isDialled()
+            : hookup.isLive(nowNs) && !isBehind(nowNs);
     return fit ? Turns.Fitness.FIT : Turns.Fitness.NO_SOURCE;
   }
 
   /** A way that has just failed looks quiet until a heartbeat is due, but the twin has news. */
   private boolean isBehind(long nowNs) {
     Turns.Standing twin = turns.twin();
-    if (twin == null || recorder.latestNs() >= awaitedNs) {
-      awaitedNs = twin == null ? 0 : twin.lastTradeNs() - CLOCKS_APART_NS;
-      awaitedSinceNs = nowNs;
+    long ownNs = recorder.latestNs();
+    long tradeNs = trades.look(ownNs, twin == null ? 0 : twin.lastTradeNs(), nowNs);
+    long quoteNs = quotes.look(ownNs, twin == null ? 0 : twin.lastChangeNs(), nowNs);
+    // A source that gathers quotes may send them to the two sites in turns.
+    return tradeNs > BEHIND_NS || quoteNs > BEHIND_NS + quotes.usualNs();
+  }
+
+  /** A server that has hung still accepts connections. */
+  private boolean isUnanswered(long nowNs) {
+    if (hookup.isLive(nowNs)) {
+      wordDueNs = nowNs + quietNs;
+      unansweredUntilNs = 0;
+    } else if (!turns.holds() || !recorder.isMarketOpen()) {
+      wordDueNs = nowNs + Math.max(FIRST_WORD_NS, 2 * quietNs);
+    } else if (nowNs > wordDueNs) {
+      unansweredUntilNs = nowNs + GIVING_WAY_NS;
     }
-    return nowNs - awaitedSinceNs > BEHIND_NS;
+    return nowNs < unansweredUntilNs;
   }
 
   public FeedControl.Status status() {

@@ -1,5 +1,6 @@
 package dev.twinlane.feed.own;
 
+import dev.twinlane.feed.TickRecorder;
 import dev.twinlane.io.Codec;
 import dev.twinlane.io.Dialer;
 import dev.twinlane.io.Environment;
@@ -7,8 +8,10 @@ import dev.twinlane.io.Link;
 import dev.twinlane.io.LinkHandler;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Names;
+import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.FeedSilence;
+import dev.twinlane.wire.NamedFeed;
 import dev.twinlane.wire.Topology;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -45,15 +48,25 @@ final class Turns implements LinkHandler {
    *
    * @param turn how often the turn had changed when it last took it
    * @param lastTradeNs the time of the last trade that it has read
+   * @param lastChangeNs that of the last change of a quote
+   * @param feed its feed's name. A twin of an earlier release is told neither this nor the change
    */
-  record Standing(boolean holds, long turn, Fitness fitness, long lastTradeNs) {}
+  record Standing(
+      boolean holds,
+      long turn,
+      Fitness fitness,
+      long lastTradeNs,
+      @Since(9) long lastChangeNs,
+      @Since(9) String feed) {}
 
   private final Environment environment;
   private final Dialer dialer;
+  private final String name;
   private final boolean atHome;
   private final long closedPatienceNs;
   private @Nullable Standing twin;
   private @Nullable Link twinsLink;
+  private boolean twinKnowsNames;
   private long patienceNs = FIRST_WAIT_NS;
 
   /** How long the twin has been silent while this thread has run. */
@@ -68,7 +81,8 @@ final class Turns implements LinkHandler {
   /** The feeds are at home at the two sites in turns. */
   Turns(Environment environment, Topology topology, Site site, int feed) {
     this.environment = environment;
-    atHome = site.ordinal() != feed % 2;
+    name = topology.feed(feed).name();
+    atHome = site.ordinal() != topology.handlerOf(feed) % 2;
     closedPatienceNs = Math.min(SILENT_NS, topology.settings().failureTimeoutNs());
     dialer =
         new Dialer(
@@ -90,7 +104,7 @@ final class Turns implements LinkHandler {
     return silentNs < patienceNs ? twin : null;
   }
 
-  long poll(Fitness own, long lastTradeNs, long nowNs) {
+  long poll(Fitness own, TickRecorder recorder, long nowNs) {
     silentNs += Math.min(nowNs - polledNs, 2 * TELL_EVERY_NS);
     polledNs = nowNs;
     boolean held = holds;
@@ -102,7 +116,11 @@ final class Turns implements LinkHandler {
     }
     if (nowNs >= tellAtNs || holds != held) {
       tellAtNs = nowNs + TELL_EVERY_NS;
-      CODEC.send(dialer.link(), new Standing(holds, turn, own, lastTradeNs));
+      long changeNs = twinKnowsNames ? recorder.lastChangeNs() : 0;
+      CODEC.send(
+          dialer.link(),
+          new Standing(
+              holds, turn, own, recorder.lastTradeNs(), changeNs, twinKnowsNames ? name : ""));
     }
     return Math.min(tellAtNs, dialer.poll(nowNs));
   }
@@ -130,11 +148,17 @@ final class Turns implements LinkHandler {
       twinsLink.close();
     }
     twinsLink = link;
+    twinKnowsNames = link.dialersVersion() >= NamedFeed.TOLD_SINCE;
   }
 
   @Override
   public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
-    twin = CODEC.decode(buffer, offset, length);
+    Standing told = CODEC.decode(buffer, offset, length);
+    if (!told.feed.isEmpty() && !told.feed.equals(name)) {
+      // The other site has other settings, under which the endpoint is another feed's.
+      return;
+    }
+    twin = told;
     silentNs = 0;
     patienceNs = SILENT_NS;
   }
@@ -143,6 +167,7 @@ final class Turns implements LinkHandler {
   @Override
   public void onClose(Link link) {
     twinsLink = null;
+    twinKnowsNames = false;
     patienceNs = Math.min(patienceNs, closedPatienceNs);
   }
 }

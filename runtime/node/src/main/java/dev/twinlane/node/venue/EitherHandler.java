@@ -32,12 +32,17 @@ public final class EitherHandler implements Source {
 
   public EitherHandler(Environment environment, Topology topology, Site site, int feed) {
     Settings settings = topology.settings();
+    String name = topology.feed(feed).name();
     near =
         new LinkedSource(
-            environment, topology.feedEndpoint(site, feed), StreamMessage.FEED, settings);
+            environment, topology.feedEndpoint(site, feed), StreamMessage.FEED, settings, name);
     far =
         new LinkedSource(
-            environment, topology.feedEndpoint(site.other(), feed), StreamMessage.FEED, settings);
+            environment,
+            topology.feedEndpoint(site.other(), feed),
+            StreamMessage.FEED,
+            settings,
+            name);
     patienceNs = Math.min(settings.failureTimeoutNs(), BEHIND_NS);
     used = near;
   }

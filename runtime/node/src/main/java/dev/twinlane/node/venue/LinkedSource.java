@@ -27,6 +27,7 @@ public final class LinkedSource implements Source, LinkHandler {
   private static final int PING_TAG = StreamMessage.CODEC.tagOf(StreamMessage.Ping.class);
 
   private static final int QUOTES_TAG = StreamMessage.CODEC.tagOf(StreamMessage.Quotes.class);
+  private static final int NAME_TAG = StreamMessage.CODEC.tagOf(StreamMessage.FeedName.class);
   private static final int SELECTED_TAG = StreamMessage.CODEC.tagOf(StreamMessage.Selected.class);
 
   /** A shorter silence counts as a delay. */
@@ -58,7 +59,19 @@ public final class LinkedSource implements Source, LinkHandler {
   private long acknowledgeAtNs;
   private boolean toldGone;
 
+  /** The name of the feed that it reads, or empty. */
+  private final String feed;
+
+  /** Whether the handler at the link's end serves another feed, under settings that differ. */
+  private boolean hearsAStranger;
+
   public LinkedSource(Environment environment, String endpoint, String service, Settings settings) {
+    this(environment, endpoint, service, settings, "");
+  }
+
+  LinkedSource(
+      Environment environment, String endpoint, String service, Settings settings, String feed) {
+    this.feed = feed;
     this.dialer = new Dialer(environment, endpoint, service, this);
     this.settings = settings;
     unpacker = service.equals(StreamMessage.FEED) ? new RunUnpacker() : null;
@@ -188,6 +201,7 @@ public final class LinkedSource implements Source, LinkHandler {
 
   @Override
   public void onOpen(Link link) {
+    hearsAStranger = false;
     pingAtNs = 0;
     toldGone = false;
     earlierLives = List.of();
@@ -198,7 +212,12 @@ public final class LinkedSource implements Source, LinkHandler {
 
   @Override
   public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
-    if (Codec.tag(buffer, offset) == HEARTBEAT_TAG) {
+    if (hearsAStranger) {
+      return;
+    } else if (Codec.tag(buffer, offset) == NAME_TAG) {
+      var told = (StreamMessage.FeedName) StreamMessage.CODEC.decode(buffer, offset, length);
+      hearsAStranger = !feed.isEmpty() && !told.name().equals(feed);
+    } else if (Codec.tag(buffer, offset) == HEARTBEAT_TAG) {
       var heartbeat = (StreamMessage.Heartbeat) StreamMessage.CODEC.decode(buffer, offset, length);
       last = heartbeat;
       identity = heartbeat.source();

@@ -2,6 +2,7 @@ package dev.twinlane.node.lane.feed;
 
 import dev.twinlane.node.lane.feed.RecentFeed.Cover;
 import dev.twinlane.wire.Settings;
+import dev.twinlane.wire.SymbolRanges;
 import dev.twinlane.wire.Symbols;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +16,9 @@ public final class LaneShare {
   private final List<LaneShare> named = new ArrayList<>();
   private long settledAtNs;
 
+  /** The symbols of a named feed. A handler with other settings may give those of another too. */
+  private @Nullable SymbolRanges ofTheFeed;
+
   /** The ticks from here on were picked by the present symbols, which the other members know. */
   long settledFrom = Long.MAX_VALUE;
 
@@ -25,11 +29,13 @@ public final class LaneShare {
     reader = recent.join(lane, waker);
   }
 
-  /** Adds the lane's part of the next named feed, which wants the same symbols, and returns it. */
-  public LaneShare addNamed(Settings settings) {
+  /** Adds the lane's part of the next named feed, which has some symbols, and returns it. */
+  public LaneShare addNamed(SymbolRanges symbols, Settings settings) {
     RecentFeed next = recent.ofNamed(named.size() + 1, settings);
-    named.add(new LaneShare(next, reader.lane, reader.waker, settleNs));
-    return of(named.size());
+    LaneShare share = new LaneShare(next, reader.lane, reader.waker, settleNs);
+    share.ofTheFeed = symbols;
+    named.add(share);
+    return share;
   }
 
   public int namedFeeds() {
@@ -46,7 +52,8 @@ public final class LaneShare {
   }
 
   /** From now on the lane's source gives it no run that could lack a tick of these. */
-  public void want(Symbols symbols) {
+  public void want(Symbols all) {
+    Symbols symbols = ofTheFeed == null ? all : all.within(ofTheFeed);
     if (!symbols.isSameAs(reader.symbols)) {
       reader.symbols = symbols;
       settledFrom = Long.MAX_VALUE;

@@ -32,7 +32,8 @@ public final class SitePacking extends RecordPacking {
   @Override
   boolean findTicks(MutableDirectBuffer out, int run, int count) {
     int feed = Ticks.feed(out, run);
-    return knows(feed) && named.build(share.of(feed).recent.ring, share.symbols(), out, run, count);
+    return knows(feed)
+        && named.build(share.of(feed).recent.ring, share.of(feed).symbols(), out, run, count);
   }
 
   /** Another site may have been told of a new feed first. */

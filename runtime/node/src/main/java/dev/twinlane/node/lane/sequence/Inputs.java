@@ -66,13 +66,11 @@ public final class Inputs implements Agent {
     }
     boolean lacksAll = false;
     for (int i = 0; i < named.size(); i++) {
-      // A data login moves to a site whose gateway serves, and so to one that can lead.
-      if (named.get(i).feed.kind() != NamedFeed.Kind.FIX) {
-        if (named.get(i).source.identity(nowNs) != null) {
-          return true;
-        }
-        lacksAll = namedInUse;
+      if (named.get(i).source.identity(nowNs) != null) {
+        return true;
       }
+      // A data login moves to a site whose gateway serves, and so to one that can lead.
+      lacksAll |= namedInUse && named.get(i).feed.kind() != NamedFeed.Kind.FIX;
     }
     return !lacksAll;
   }

@@ -7,6 +7,7 @@ import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.SymbolRanges;
 import dev.twinlane.wire.Ticks;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -49,6 +50,7 @@ final class NamedFeeds {
   /** Whether the log's places are of feeds that have been configured otherwise since. */
   private boolean followsOtherFeeds;
 
+  private int version;
   private boolean inSession;
   private boolean closeWaits;
 
@@ -81,11 +83,14 @@ final class NamedFeeds {
     long lastTickNs =
         logged.places().stream().mapToLong(FeedPlaces.Place::lastTickNs).max().orElse(0);
     for (int i = 0; i < feeds.length; i++) {
-      FeedPlaces.Place place =
+      Inputs.Named input = inputs.named.get(i);
+      Optional<FeedPlaces.Place> kept =
           placed
-              ? logged.places().get(i)
-              : new FeedPlaces.Place(FeedPlaces.Place.ANY, 0, lastTickNs);
-      feeds[i] = new NamedIntake(this, i + 1, inputs.named.get(i), place, placed, settings);
+              ? Optional.of(logged.places().get(i))
+              : logged.places().stream().filter(one -> one.key() == input.feed().key()).findAny();
+      FeedPlaces.Place place =
+          kept.orElseGet(() -> new FeedPlaces.Place(FeedPlaces.Place.ANY, 0, lastTickNs, 0));
+      feeds[i] = new NamedIntake(this, i + 1, input, place, kept.isPresent(), settings);
     }
   }
 
@@ -109,7 +114,8 @@ final class NamedFeeds {
    * @param open the day's open, which is logged
    * @param venueNs the latest time that the venue has told
    */
-  void poll(Entry.Session open, long venueNs, long newNowNs) {
+  void poll(Entry.Session open, int logVersion, long venueNs, long newNowNs) {
+    version = logVersion;
     presentNs = Math.max(presentNs, venueNs);
     wakesUntilNs = newNowNs - nowNs > readyLagNs ? newNowNs + readyLagNs : wakesUntilNs;
     nowNs = newNowNs;
@@ -131,24 +137,32 @@ final class NamedFeeds {
 
   /** A gap names its feed's place, so all places are logged before any. */
   private void begin(Entry.Session open) {
+    if (followsOtherFeeds && time.feedNs() > open.timeNs()) {
+      // Some symbols may have no feed any more.
+      var scope = new Entry.FeedGap.Scope(0, "the former feeds", symbolsWithoutAPlace());
+      appender.addLeavingOpen(new Entry.FeedGap(0, 1, 0, Optional.of(scope)));
+    }
+    followsOtherFeeds = false;
     List<NamedIntake> unsure = new ArrayList<>();
     for (NamedIntake feed : feeds) {
       if (!feed.enter(open)) {
         unsure.add(feed);
       }
     }
-    if (followsOtherFeeds && time.feedNs() > open.timeNs()) {
-      // Some symbols may have no feed any more.
-      SymbolRanges all = new SymbolRanges(List.of(0, Ticks.MAX_SYMBOLS));
-      var scope = new Entry.FeedGap.Scope(0, "the former feeds", all);
-      appender.addLeavingOpen(new Entry.FeedGap(0, 1, 0, Optional.of(scope)));
-    }
-    followsOtherFeeds = false;
     appender.addLeavingOpen(places());
     unsure.forEach(NamedIntake::lose);
     for (NamedIntake feed : feeds) {
       feed.resume();
     }
+  }
+
+  private SymbolRanges symbolsWithoutAPlace() {
+    BitSet symbols = new BitSet();
+    symbols.set(0, Ticks.MAX_SYMBOLS);
+    for (NamedIntake feed : feeds) {
+      feed.placedSymbols().forEach(symbols::clear);
+    }
+    return SymbolRanges.of(symbols.stream());
   }
 
   /** Returns whether the venue's close may be logged. If so, the feeds rest until the next open. */
@@ -188,7 +202,7 @@ final class NamedFeeds {
   }
 
   private FeedPlaces places() {
-    return new FeedPlaces(layout, Stream.of(feeds).map(NamedIntake::placeToLog).toList());
+    return new FeedPlaces(layout, Stream.of(feeds).map(feed -> feed.placeToLog(version)).toList());
   }
 
   /** Returns the time that ticks and timers may reach without leaving a backlog behind. */

@@ -7,12 +7,14 @@ import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.FeedPlaces;
 import dev.twinlane.wire.FeedSilence;
+import dev.twinlane.wire.NamedFeed;
 import dev.twinlane.wire.Sequences;
 import dev.twinlane.wire.Settings;
 import dev.twinlane.wire.StreamMessage;
 import dev.twinlane.wire.Ticks;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -36,6 +38,7 @@ final class NamedIntake extends Intake {
 
   private final NamedFeeds all;
   private final Entry.FeedGap.Scope scope;
+  private final long key;
   private final long readyLagNs;
   private FeedWatch watch;
 
@@ -76,6 +79,7 @@ final class NamedIntake extends Intake {
     this.all = all;
     scope =
         new Entry.FeedGap.Scope(number, "the feed " + input.feed().name(), input.feed().symbols());
+    key = input.feed().key();
     readyLagNs = settings.readyLagNs();
     watch = new FeedWatch(readyLagNs);
     this.placed = placed;
@@ -185,9 +189,15 @@ final class NamedIntake extends Intake {
     resume();
   }
 
-  FeedPlaces.Place placeToLog() {
+  FeedPlaces.Place placeToLog(int version) {
     loggedNext = next;
-    return new FeedPlaces.Place(numbering, next, lastTickNs);
+    return new FeedPlaces.Place(
+        numbering, next, lastTickNs, version >= NamedFeed.TOLD_SINCE ? key : 0);
+  }
+
+  /** Returns its symbols, or none if the log has no place in it. */
+  IntStream placedSymbols() {
+    return placed ? scope.symbols().stream() : IntStream.empty();
   }
 
   boolean hasMovedUnlogged() {

@@ -213,7 +213,7 @@ public final class Sequencer {
     if (halted) {
       named.stop();
     } else if (sources != null && isOpen() && version >= NamedFeed.SINCE) {
-      named.poll(Objects.requireNonNull(session), venueNs, nowNs);
+      named.poll(Objects.requireNonNull(session), version, venueNs, nowNs);
     }
   }
 

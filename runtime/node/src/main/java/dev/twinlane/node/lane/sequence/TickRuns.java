@@ -29,7 +29,7 @@ final class TickRuns {
     int body = appender.body();
     int covered = (int) (Ticks.nextSequence(buffer, run) - next);
     Ticks.putHeader(batch, body, Ticks.baseTimeNs(buffer, run), next, covered);
-    int kept = TickFilter.pick(share.symbols(), buffer, run, count, next, batch, body, 0);
+    int kept = TickFilter.pick(share.of(feed).symbols(), buffer, run, count, next, batch, body, 0);
     if (kept > 0) {
       lastNs = Ticks.timeNs(batch, body, kept - 1);
       Ticks.putFeed(batch, body, feed);
@@ -46,7 +46,7 @@ final class TickRuns {
     MutableDirectBuffer batch = appender.buffer();
     int body = appender.body();
     Ticks.putHeader(batch, body, timeNs, next, count);
-    int kept = TickFilter.pick(share.symbols(), run, 0, count, next, batch, body, 0);
+    int kept = TickFilter.pick(share.of(feed).symbols(), run, 0, count, next, batch, body, 0);
     if (kept > 0) {
       Ticks.putHeader(batch, body, timeNs, next, 0);
       Ticks.putFeed(batch, body, feed);

@@ -13,6 +13,7 @@ public final class FeedCursors {
   private long[] numberings = {};
   private long[] nexts = {};
   private long[] lastTickNs = {};
+  private long[] keys = {};
 
   /** Returns how many named feeds the log has a place for. */
   public int count() {
@@ -20,7 +21,8 @@ public final class FeedCursors {
   }
 
   private FeedPlaces.Place place(int feed) {
-    return new FeedPlaces.Place(numberings[feed - 1], nexts[feed - 1], lastTickNs[feed - 1]);
+    return new FeedPlaces.Place(
+        numberings[feed - 1], nexts[feed - 1], lastTickNs[feed - 1], keys[feed - 1]);
   }
 
   /** Returns the first item of a feed that the log lacks, or -1 if the lane has no place in it. */
@@ -34,6 +36,7 @@ public final class FeedCursors {
     numberings = places.stream().mapToLong(FeedPlaces.Place::numbering).toArray();
     nexts = places.stream().mapToLong(FeedPlaces.Place::next).toArray();
     lastTickNs = places.stream().mapToLong(FeedPlaces.Place::lastTickNs).toArray();
+    keys = places.stream().mapToLong(FeedPlaces.Place::key).toArray();
   }
 
   public FeedPlaces save() {
