@@ -61,6 +61,7 @@ final class RunningNode implements Closeable {
   private final AddressBook addresses;
   private final Passwords passwords;
   private final List<Host> hosts = new ArrayList<>();
+  private final List<RestartingHost> handlers = new ArrayList<>();
 
   /** Starts the node. {@code onFailure} gets the endpoint that stopped, and why. */
   RunningNode(
@@ -83,7 +84,6 @@ final class RunningNode implements Closeable {
       KernelPages.installOnLinux();
       MemoryBudget.limitTo(NodeJvm.stateBytes());
     }
-    int socketThreads = node.equals(Names.EXCHANGE) ? HostedVenue.socketThreadsOf(config) : 0;
     BiFunction<String, @Nullable Address, HostConfig> hostConfig =
         (thread, listen) ->
             new HostConfig(
@@ -100,26 +100,39 @@ final class RunningNode implements Closeable {
       startTap(hostConfig.apply(Nodes.tapThread(node), null), recentFeed, disks, console);
     }
     for (String endpoint : endpoints) {
-      Address listen = config.endpoint(endpoint).listen();
-      hosts.add(
-          Host.start(
-              hostConfig.apply(endpoint, listen),
-              host -> {
-                if (socketThreads > 0) {
-                  host.startSocketThreads(socketThreads);
-                }
-                HostEnvironment real =
-                    new HostEnvironment(host, endpoint, directories.disks(endpoint), console);
-                Agent agent = agent(decorators.environment(endpoint, real), Names.laneOf(endpoint));
-                EchoService.listen(host.network());
-                TelemetryService.listen(real, config.dataDirectory(endpoint), identity.endMs());
-                real.event(Event.Kind.START, About.ALL, "listening at " + listen);
-                return decorators.agent(endpoint, agent);
-              }));
+      HostConfig own = hostConfig.apply(endpoint, config.endpoint(endpoint).listen());
+      if (ClusterConfig.isFeedHandler(config.topology(), endpoint)) {
+        handlers.add(
+            new RestartingHost(own, (host, failure) -> start(host, own, console, failure)));
+      } else {
+        hosts.add(Host.start(own, host -> start(host, own, console, "")));
+      }
     }
     if (Names.isLogNode(node)) {
       ClassPreloader.start(LogLane.class, ReplicatedLog.class, Topology.class, Host.class);
     }
+  }
+
+  /** {@code failure} says why the endpoint's former agent ended, or is empty. */
+  private Agent start(Host host, HostConfig own, Console console, String failure)
+      throws IOException {
+    String endpoint = own.endpoint();
+    int socketThreads = node.equals(Names.EXCHANGE) ? HostedVenue.socketThreadsOf(config) : 0;
+    if (socketThreads > 0) {
+      host.startSocketThreads(socketThreads);
+    }
+    HostEnvironment real =
+        new HostEnvironment(host, endpoint, directories.disks(endpoint), console);
+    Agent agent = agent(decorators.environment(endpoint, real), Names.laneOf(endpoint));
+    EchoService.listen(host.network());
+    TelemetryService.listen(real, config.dataDirectory(endpoint), own.identity().endMs());
+    real.event(Event.Kind.START, About.ALL, "listening at " + own.listen());
+    if (!failure.isEmpty()) {
+      int feed = config.topology().feedServedAt(endpoint);
+      String name = feed > 0 ? " " + config.topology().feed(feed).name() : "";
+      real.alarm("the handler of the feed" + name + " failed, and has started anew: " + failure);
+    }
+    return decorators.agent(endpoint, agent);
   }
 
   private void startTap(
@@ -138,6 +151,7 @@ final class RunningNode implements Closeable {
   @Override
   public void close() throws IOException {
     hosts.forEach(Host::close);
+    handlers.forEach(RestartingHost::close);
     addresses.close();
     directories.close();
   }

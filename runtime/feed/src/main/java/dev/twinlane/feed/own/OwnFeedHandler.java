@@ -12,7 +12,7 @@ import dev.twinlane.wire.Topology;
  * One site's handler of a feed that a firm's own adapter decodes. Both sites read the source,
  * unless that allows only one connection. They take {@link Turns} to serve the lanes of both sites.
  */
-public final class OwnFeedHandler implements Agent {
+public final class OwnFeedHandler implements Agent, AutoCloseable {
   private static final long JITTER_NS = 50_000_000;
 
   /** A handler is unfit once it has lacked one of the other's ticks for so long. */
@@ -108,6 +108,12 @@ public final class OwnFeedHandler implements Agent {
       unansweredUntilNs = nowNs + GIVING_WAY_NS;
     }
     return nowNs < unansweredUntilNs;
+  }
+
+  /** Releases what the decoder has opened, once the handler has failed. */
+  @Override
+  public void close() {
+    hookup.abandon();
   }
 
   public FeedControl.Status status() {
