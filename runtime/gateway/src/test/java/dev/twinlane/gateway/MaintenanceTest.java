@@ -2,11 +2,13 @@ package dev.twinlane.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.gateway.fix.FixVersion;
 import dev.twinlane.io.Site;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MaintenanceTest {
   @Test
@@ -91,6 +93,22 @@ class MaintenanceTest {
 
     rig.world.runFor(3 * Rig.SECOND);
     assertThat(login(rig, Site.NORTH).failsHere()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLoginMovesOnlyOnceItsNextLogonIsAllowed(boolean heirIsRestarted) {
+    Rig rig = Rig.scripted(Rig.rules(FixVersion.FIX_4_4, 15 * Rig.SECOND, false, ""), "A");
+    rig.world.runFor(6 * Rig.SECOND);
+    if (heirIsRestarted) {
+      rig.restart(Site.NORTH, OrderSettings.STANDARD);
+    }
+    assertThat(isOpenAt(rig, Site.SOUTH)).isTrue();
+    rig.lane.inMaintenance = List.of(Site.SOUTH);
+
+    rig.await(() -> !isOpenAt(rig, Site.SOUTH));
+    rig.world.runFor(200 * Rig.MS);
+    assertThat(isOpenAt(rig, Site.NORTH)).isTrue();
   }
 
   /** Returns once North has begun to log out of its one login. */

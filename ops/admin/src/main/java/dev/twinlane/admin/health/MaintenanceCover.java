@@ -1,6 +1,7 @@
 package dev.twinlane.admin.health;
 
 import dev.twinlane.admin.client.Survey;
+import dev.twinlane.feed.FeedControl;
 import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
@@ -95,6 +96,7 @@ public record MaintenanceCover(Topology topology, String node, Survey survey) {
       RemainingWay.smallWitness(survey).ifPresent(obstacles::add);
       if (planned) {
         checkNewLanes(obstacles);
+        checkFeeds(other, obstacles);
       }
     }
     checkGateway(node, matters, obstacles);
@@ -220,6 +222,34 @@ public record MaintenanceCover(Topology topology, String node, Survey survey) {
     }
   }
 
+  /**
+   * A lane reads a named feed from either site's handler, so its own status does not show which
+   * site hears it. A handler with no line waits for its turn to connect.
+   */
+  private void checkFeeds(Site heir, List<String> obstacles) {
+    for (int feed = 1; feed <= topology.feeds().size(); feed++) {
+      String here = topology.feedEndpoint(heir.other(), feed);
+      String there = topology.feedEndpoint(heir, feed);
+      FeedControl.Status own = survey.feeds().get(here);
+      FeedControl.Status twin = survey.feeds().get(there);
+      if (!Names.nodeOf(here).equals(node) || own == null || !givesTicks(own)) {
+        continue;
+      }
+      if (twin == null) {
+        obstacles.add(silence(there));
+      } else if (!twin.lines().isEmpty() && !givesTicks(twin)) {
+        obstacles.add(
+            Names.nodeOf(there) + " does not hear the feed " + topology.feed(feed).name());
+      }
+    }
+  }
+
+  private static boolean givesTicks(FeedControl.Status handler) {
+    return handler.lines().stream().anyMatch(FeedControl.Line::heard)
+        && !handler.behind()
+        && handler.timeErrorNs() == 0;
+  }
+
   /** Checks the gateway's members but for {@code spared}, if the node is one of them. */
   private void checkGateway(String spared, Predicate<Trouble> matters, List<String> obstacles) {
     int log = topology.gatewayLog();
@@ -247,6 +277,9 @@ public record MaintenanceCover(Topology topology, String node, Survey survey) {
           };
       if (inTheWay) {
         String why = login.problem().isEmpty() ? "" : ": " + login.problem();
+        if (why.isEmpty() && login.stage() == GatewayControl.LoginStage.OPEN) {
+          why = ". It moves only once logon_gap has passed since its last Logon";
+        }
         obstacles.add(
             "the login " + login.name() + " is not open at " + heir.label() + " yet" + why);
       }

@@ -53,8 +53,7 @@ final class Handback {
       offerAtNs = nowNs + offerGapNs;
     } else if (there > heldThere) {
       offerAtNs = nowNs + LoginHolder.MOVE_GAP_NS;
-    } else if (nowNs >= offerAtNs && offered != null && offered.connection != null) {
-      offered.connection.leave();
+    } else if (nowNs >= offerAtNs && offered != null && offered.offer(nowNs)) {
       offerGapNs = Math.min(2 * offerGapNs, LONGEST_OFFER_GAP_NS);
       offerAtNs = nowNs + offerGapNs;
     }

@@ -140,6 +140,7 @@ public final class LoginHolder {
     for (Login login : state.logins()) {
       LoginSlot slot = orderSlots.get(login.name());
       if (slot != null) {
+        slot.budget.watch(login, state.timeNs(), nowNs);
         slot.poll(state, wants(login, state), seizes, nowNs);
         giveWayIfUnheard(slot, login, state);
       }
@@ -186,8 +187,8 @@ public final class LoginHolder {
   }
 
   /**
-   * Logs out of each in turn. What the other site cannot take comes back, and is offered less
-   * often.
+   * Logs out of each in turn, once its next Logon is allowed. What the other site cannot take comes
+   * back, and is offered less often.
    */
   private void giveUp(GatewayState state, long nowNs) {
     if (nowNs < offerAtNs) {
@@ -196,8 +197,7 @@ public final class LoginHolder {
     for (int i = nextToLeave; i < slots.size(); i++) {
       LoginSlot slot = slots.get(i);
       Holding holding = slot.holdingIn.apply(state);
-      if (slot.connection != null && holding.isOpen() && holding.isAt(site)) {
-        slot.connection.leave();
+      if (holding.isOpen() && holding.isAt(site) && slot.offer(nowNs)) {
         nextToLeave = i + 1;
         offerAtNs = nowNs + MOVE_GAP_NS;
         return;

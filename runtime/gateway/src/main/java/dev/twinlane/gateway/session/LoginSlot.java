@@ -44,6 +44,7 @@ final class LoginSlot {
   private static final long LAST_RESORT_NS = 3 * Connection.SECOND_NS;
 
   final Function<GatewayState, Holding> holdingIn;
+  final LogonBudget budget;
   @Nullable Connection connection;
 
   /** Why this site's last attempt failed, until the login is open at either site. */
@@ -53,7 +54,6 @@ final class LoginSlot {
   private final Site site;
   private final Site home;
   private final Function<Holding, Connection> dial;
-  private final LogonBudget budget;
 
   /** The socket that an operator has had fall silent. While it is open, this site keeps off. */
   private @Nullable Connection silenced;
@@ -164,6 +164,15 @@ final class LoginSlot {
       silent.hangUp();
       silenced = null;
     }
+  }
+
+  /** Logs out for the other site's sake, unless no Logon could follow. Returns whether it has. */
+  boolean offer(long nowNs) {
+    if (connection == null || !budget.allowsLogon(nowNs)) {
+      return false;
+    }
+    connection.leave();
+    return true;
   }
 
   /** Closes its sockets without a word. */

@@ -2,6 +2,7 @@ package dev.twinlane.gateway.session;
 
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.state.login.Holding;
+import dev.twinlane.gateway.state.login.Login;
 
 /**
  * Spaces out the Logons of one login, since venues lock out one that logs on too often. Each site
@@ -34,13 +35,27 @@ final class LogonBudget {
     heartbeatNs = venue.heartbeatSeconds() * Connection.SECOND_NS;
   }
 
+  /**
+   * Counts an order login's last Logon, even if its connection ended between two polls. One that
+   * opened before this site started counts from then.
+   */
+  void watch(Login login, long logTimeNs, long nowNs) {
+    long ageNs = login.holding().isOpen() ? Math.max(0, logTimeNs - login.openedNs()) : 0;
+    count(login.lastConnection(), nowNs - ageNs);
+  }
+
+  private void count(long claimed, long atNs) {
+    if (claimed != connection && claimed != 0) {
+      connection = claimed;
+      firstNs = logons++ == 0 ? atNs : firstNs;
+      lastNs = atNs;
+      nextNs = atNs + Math.max(leastGapNs, gapNs(atNs));
+    }
+  }
+
   void watch(Holding holding, long nowNs) {
-    if (holding.connection() != connection && holding.connection() != 0) {
-      connection = holding.connection();
-      firstNs = logons++ == 0 ? nowNs : firstNs;
-      lastNs = nowNs;
-      nextNs = nowNs + Math.max(leastGapNs, gapNs(nowNs));
-    } else if (holding.isOpen()) {
+    count(holding.connection(), nowNs);
+    if (holding.isOpen()) {
       logons = nowNs - lastNs > LASTING_NS ? 0 : logons;
       nextNs = Math.min(nextNs, lastNs + Math.max(leastGapNs, LONGEST_GAP_AFTER_SUCCESS_NS));
     }

@@ -102,6 +102,9 @@ public final class Login {
   /** How far ahead that lay, which is about two of its commits. */
   private long pulseLeadNs;
 
+  /** Its last connection that this member has applied. No summary has it, and no rule uses it. */
+  private long lastConnection;
+
   /** What an operator last gave as its next outgoing number, or 0. */
   private long givenOutgoing;
 
@@ -165,6 +168,7 @@ public final class Login {
     detour = new Detour(saved.detour);
     venue = saved.venue;
     holding = saved.holding;
+    lastConnection = holding.connection();
     listed = saved.listed;
     nextOutgoing = saved.nextOutgoing;
     nextIncoming = saved.nextIncoming;
@@ -315,6 +319,11 @@ public final class Login {
     return loggedOut;
   }
 
+  /** Returns its present connection, or else the last that this member knows of, or 0. */
+  public long lastConnection() {
+    return lastConnection;
+  }
+
   public long openedNs() {
     return openedNs;
   }
@@ -364,6 +373,7 @@ public final class Login {
    */
   void connect(Site site, long connection, long timeNs, boolean resetFlag) {
     holding = holding.claimed(name(), site, connection);
+    lastConnection = connection;
     pulseDueNs = 0;
     consumedSinceConnect = 0;
     if (hole == NONE) {
