@@ -32,7 +32,7 @@ The status Rejected on a refusal may mean the order or only the request, and "to
 Never ending an order on such words would need an operator for each order that a venue drops in silence. So signs add up. "Unknown order" as a reason is a proof. "Too late", an OrderID of NONE, and an answer of "unknown" are claims. A bare Rejected is a hint.
 A claim and any second sign prove the end. Silence and the refusal of a whole message count for nothing.
 
-**Left.** A venue that gives two such signs of an order that lives still loses it. It is cancelled again if a later report shows it resting.
+A venue that gave two such signs of an order that lived still lost it. From cluster version 6, [signs no longer add up](bugs/kn4-signs-added-up-to-an-end.md), and [a table lists the proofs](bugs/fx2-a-replace-ended-a-live-order.md).
 
 The first version read any answer with the status Rejected as the order's rejection. Rereading showed that a venue which answers a cancel under the order's own ID would then lose the order, which the older code had kept. Such a report is now only a hint.
 

@@ -189,16 +189,21 @@ class CancelDutyTest extends ScriptedOrder {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"150=I|39=8|", "150=8|39=8|103=99|"})
+  @ValueSource(strings = {"150=I|39=8|", "150=8|39=8|103=5|"})
   void anOrderEndsIfItsCancelIsRefusedAsRejectedWithNoReason(String answer) {
     accept();
     rig.place(Order.Kind.CANCEL, id, 0);
-    refuse(last(), "37=NONE|39=8|434=1|");
-    rig.world.runFor(2 * SECOND);
-    report(answer + "14=0|151=0|");
-    rig.world.runFor(2 * SECOND);
+    for (int round = 1; round <= 2; round++) {
+      assertThat(story).noneMatch(line -> line.startsWith("CANCELLED"));
+      int cancels = round;
+      rig.await(() -> rig.session(login).heard("F").size() == cancels);
+      refuse(last(), "37=NONE|39=8|434=1|");
+      rig.await(() -> rig.session(login).heard("H").size() == cancels);
+      report(answer + "14=0|151=0|");
+      rig.world.runFor(2 * SECOND);
+    }
     assertThat(story).endsWith("REJECTED CANCEL, leaves 100", "CANCELLED NEW, leaves 0");
-    assertThat(rig.session(login).heard("F")).hasSize(1);
+    assertThat(rig.session(login).heard("F")).hasSize(2);
   }
 
   @ParameterizedTest

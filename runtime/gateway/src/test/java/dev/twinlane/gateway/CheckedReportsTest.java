@@ -437,7 +437,7 @@ class CheckedReportsTest extends ScriptedOrder {
     rig.venue.call(venue -> venue.session(login).disconnect());
     rig.await(() -> !rig.session(login).heard("H").isEmpty());
     report("17=E1|150=8|39=8|14=0|151=0|");
-    refuse(last(), "39=8|102=0|");
+    refuse(last(), "39=8|102=1|");
     assertThatTheLoginsGoOn();
     assertThat(story).endsWith("CANCELLED NEW, leaves 0");
   }

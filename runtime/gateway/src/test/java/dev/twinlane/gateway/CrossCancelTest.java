@@ -85,6 +85,83 @@ class CrossCancelTest {
     assertThat(rig.session("A").heard("F")).extracting(one -> one.get(41)).containsExactly(order);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"confirmed", "unconfirmed", "forgotten"})
+  void aLateFillMayBearOnlyTheIdOfTheCancel(String how) {
+    String order = rig.resting();
+    loseSouth(200 * MS);
+    halt();
+    String cancel = lastCrossCancel();
+    if (!how.equals("unconfirmed")) {
+      confirm(cancel, order);
+    }
+    awaitTakeover();
+    if (how.equals("forgotten")) {
+      rig.grant(0, Site.NORTH);
+      rig.market().answering = true;
+      rig.market().rejectRatio = 1;
+      Stream.generate(() -> rig.save(Order.Kind.NEW, "", 1)).limit(1030).forEach(id -> {});
+      rig.await(() -> rig.lane.strategy(0).outbox.isEmpty());
+    }
+    for (int copy = 0; copy < 2; copy++) {
+      rig.send("A", "8", "11=" + cancel + "|55=AAA|17=F1|150=F|39=4|32=40|31=99|14=40|151=0|");
+    }
+    rig.world.runFor(4 * SECOND);
+    assertThat(rig.login("A").stage()).isEqualTo(LoginStage.OPEN);
+    assertThat(Math.abs(rig.lane.filled.getOrDefault(order, 0L))).isEqualTo(40);
+  }
+
+  @Test
+  void aConfirmationEndsItsOrderOnceTheReplaceInDoubtProvesUnsent() {
+    String order = changeAsSouthIsLost(Order.Kind.REPLACE);
+    halt();
+    confirm(lastCrossCancel(), order);
+    assertThat(rig.lane.strategy(0).leaves).hasSize(1);
+    awaitTakeover();
+    assertThat(rig.status(Site.NORTH).restingOrders()).isZero();
+    assertThat(rig.lane.story).contains("CANCELLED NEW, leaves 0");
+    assertThat(rig.session("A").heard("F")).isEmpty();
+  }
+
+  @Test
+  void aCancelThatWasOnItsWayAtTheLossGoesThroughTheOtherLogin() {
+    String order = changeAsSouthIsLost(Order.Kind.CANCEL);
+    assertThat(rig.session("B").heard("F")).extracting(one -> one.get(41)).containsExactly(order);
+    confirm(lastCrossCancel(), order);
+    assertThat(rig.status(Site.NORTH).restingOrders()).isZero();
+  }
+
+  @Test
+  void eachIdThatTheOrderMayHaveIsTriedUntilItHasEnded() {
+    rig.session("A").refusal = "down";
+    String order = changeAsSouthIsLost(Order.Kind.REPLACE);
+    halt();
+    for (int tries = 1; tries <= 4; tries++) {
+      int count = tries;
+      rig.await(() -> rig.session("B").heard("F").size() == count);
+      rig.send("B", "9", "11=" + lastCrossCancel() + "|37=NONE|39=8|102=1|");
+    }
+    assertThat(rig.session("B").heard("F"))
+        .extracting(one -> one.get(41).equals(order))
+        .containsExactly(true, false, true, false);
+  }
+
+  /** Returns an order whose change has its number on the login A, and never reaches the venue. */
+  private String changeAsSouthIsLost(Order.Kind change) {
+    String order = rig.resting();
+    rig.world.network().cut("south.log", Rig.VENUE);
+    rig.save(change, order, 50);
+    rig.await(() -> rig.login("A").unanswered() == 1);
+    rig.node(Site.SOUTH).pause();
+    rig.grant(0, Site.NORTH);
+    rig.world.runFor(300 * MS);
+    return order;
+  }
+
+  private void confirm(String cancel, String order) {
+    rig.send("B", "8", "11=" + cancel + "|41=" + order + "|150=4|39=4|14=0|151=0|");
+  }
+
   private void answer() {
     rig.market().answering = true;
     rig.market().fillRatio = 0;

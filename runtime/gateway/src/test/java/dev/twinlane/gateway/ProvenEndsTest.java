@@ -3,6 +3,7 @@ package dev.twinlane.gateway;
 import static dev.twinlane.gateway.Rig.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.gateway.fix.FixVersion;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.CancelScope;
 import dev.twinlane.wire.Order;
@@ -70,6 +71,66 @@ class ProvenEndsTest extends ScriptedOrder {
     assertThatItIsCancelled(id);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 0", "false, 30", "true, 0", "true, 30"})
+  void aReplaceThatIsConfirmedWithNothingLeftStaysOpen(boolean fix42, int filled) {
+    Rig other = Rig.scripted(Rig.speaking(fix42 ? FixVersion.FIX_4_2 : FixVersion.FIX_4_4), "A");
+    String order = other.resting();
+    if (filled > 0) {
+      other.send("A", "8", "11=" + order + "|" + FILL);
+    }
+    String replace = other.place(Order.Kind.REPLACE, order, 20);
+    other.send("A", "8", "11=%s|150=5|39=5|14=%d|151=0|".formatted(replace, filled));
+    assertThat(other.lane.story).endsWith("ACCEPTED REPLACE, leaves 20");
+    other.await(() -> !other.session("A").heard("H").isEmpty());
+    other.command(new GatewayControl.Recall("*", CancelScope.ALL));
+    other.await(() -> !other.session("A").heard("F").isEmpty());
+    assertThat(other.status(Site.NORTH).uncancelled()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"37=NONE|39=8|102=0|", "37=V1|39=8|102=0|", "37=V1|39=8|434=1|"})
+  void doubtfulSignsDoNotAddUpToAProof(String refusal) {
+    accept();
+    rig.command(new GatewayControl.Recall("*", CancelScope.ALL));
+    rig.await(() -> last().type().equals("F"));
+    for (int round = 1; round <= 3; round++) {
+      int cancels = round;
+      refuse(last(), refusal);
+      rig.await(() -> rig.session(login).heard("H").size() == cancels);
+      report("37=NONE|150=I|39=8|14=0|151=0|");
+      rig.await(() -> rig.session(login).heard("F").size() > cancels);
+    }
+    assertThat(story).containsExactly("ACCEPTED NEW, leaves 100");
+    assertThatItIsCancelled(id);
+  }
+
+  @Test
+  void theSecondCopyOfARefusalCancelsNothing() {
+    accept();
+    String refused = rig.place(Order.Kind.REPLACE, id, 50);
+    String refusal = about(refused, "41=" + id + "|150=8|39=8|14=0|151=0|");
+    rig.send(login, "8", refusal);
+    String replace = rig.place(Order.Kind.REPLACE, id, 60);
+    rig.send(otherLogin, "8", refusal);
+    report(replace, "150=5|39=0|14=0|151=60|");
+    assertThatTheLoginsGoOn();
+    assertThat(story).endsWith("ACCEPTED REPLACE, leaves 60");
+    assertThat(rig.session(login).heard("F")).isEmpty();
+  }
+
+  @Test
+  void anOperatorMayEndAnOrderWhoseCancelTheVenueIgnores() {
+    accept();
+    rig.command(new GatewayControl.Recall("*", CancelScope.ALL));
+    rig.world.runFor(3 * Rig.SECOND);
+    assertThat(rig.command(new GatewayControl.Settle(id, false)))
+        .isInstanceOf(GatewayControl.Status.class);
+    rig.await(() -> story.contains("CANCELLED NEW, leaves 0"));
+    assertThat(rig.status(Site.NORTH).uncancelled()).isEmpty();
+    assertThat(rig.status(Site.NORTH).overdue()).isEmpty();
+  }
+
   @Test
   void anOperatorMayEndAnOrderWhoseEndTheVenueNeverProves() {
     accept();
@@ -112,7 +173,7 @@ class ProvenEndsTest extends ScriptedOrder {
     assertThat(story).containsExactly("ACCEPTED NEW, leaves 100");
     assertThatItIsCancelled(id);
 
-    refuse(last(), "39=8|102=0|");
+    refuse(last(), "39=8|102=1|");
     rig.await(() -> story.contains("CANCELLED NEW, leaves 0"));
   }
 

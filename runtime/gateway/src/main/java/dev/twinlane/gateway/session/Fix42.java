@@ -67,7 +67,7 @@ final class Fix42 implements FixDialect {
     if (!status.equals("5")) {
       return status;
     }
-    return isZero(in.text(Tags.CUM_QTY)) ? "0" : isZero(in.text(Tags.LEAVES_QTY)) ? "2" : "1";
+    return isZero(in.text(Tags.CUM_QTY)) ? "0" : "1";
   }
 
   private static boolean isZero(String quantity) {

@@ -91,13 +91,11 @@ final class ReportKinds {
 
   /** It is also too late to cancel an order that waits for an auction. */
   private static Sign signOfRejected(FixFields in, String reason) {
-    if (reason.equals(TOO_LATE_TO_CHANGE)
-        || (reason.isEmpty() && in.text(Tags.ORDER_ID).equals(NO_ORDER))) {
+    if (reason.isEmpty() && in.text(Tags.ORDER_ID).equals(NO_ORDER)) {
       return Sign.CLAIM;
     }
-    return reason.isEmpty() && in.text(Tags.CXL_REJ_RESPONSE_TO).equals(TO_A_CANCEL)
-        ? Sign.HINT
-        : Sign.NONE;
+    boolean ofACancel = reason.isEmpty() && in.text(Tags.CXL_REJ_RESPONSE_TO).equals(TO_A_CANCEL);
+    return ofACancel || reason.equals(TOO_LATE_TO_CHANGE) ? Sign.HINT : Sign.NONE;
   }
 
   /** Returns the order's status as cluster version 4 has it, where the day's end is the order's. */

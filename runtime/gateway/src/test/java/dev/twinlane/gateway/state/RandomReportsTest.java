@@ -39,7 +39,7 @@ class RandomReportsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4, 30", "5, 10"})
+  @CsvSource({"4, 30", "5, 10", "6, 10"})
   void aMemberThatStartsFromASummaryDoesWhatTheOtherDoes(int version, int seeds) {
     for (long seed = 1; seed <= seeds; seed++) {
       assertThat(play(seed, version, true).checksum())

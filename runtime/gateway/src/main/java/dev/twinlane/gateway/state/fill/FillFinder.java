@@ -3,6 +3,7 @@ package dev.twinlane.gateway.state.fill;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.login.Login;
 import dev.twinlane.gateway.state.order.Book;
+import dev.twinlane.gateway.state.order.CrossCancels;
 import dev.twinlane.gateway.state.order.LiveOrder;
 import dev.twinlane.gateway.state.order.Router;
 import dev.twinlane.gateway.state.report.Execution;
@@ -23,7 +24,9 @@ public final class FillFinder {
   private static final long SLACK_NS = 1_000_000_000L;
 
   /** See {@link Router#nextOwnId}. */
-  public static final Pattern OWN_ID = Pattern.compile("X([0-9a-z]{8})[0-9a-z]{1,10}");
+  private static final Pattern OWN_ID = Pattern.compile("X([0-9a-z]{8})[0-9a-z]{1,10}");
+
+  private static final Pattern OWN_OR_CROSS_ID = Pattern.compile("X?" + OWN_ID.pattern());
 
   private final GatewayState state;
   private final Book book;
@@ -51,9 +54,19 @@ public final class FillFinder {
     root = order == null || order.recalled ? null : order.root;
   }
 
+  /** Matches an ID of the gateway's own making. */
+  public static Matcher ownId(String id, int version) {
+    return (version >= CrossCancels.CHAINED_FROM ? OWN_OR_CROSS_ID : OWN_ID).matcher(id);
+  }
+
   /** Returns whether memory has the fill that this one repeats. */
   public boolean isRecentRepeat() {
     return inMemory(news.details().executionId(), this::isRepeated) != null;
+  }
+
+  /** Returns the fill in memory that an ID names for this report. It changes nothing. */
+  public @Nullable BookedFill recent(String id) {
+    return inMemory(id, fill -> true);
   }
 
   /** Returns whether an earlier copy of this fill may have left memory. */
@@ -129,7 +142,7 @@ public final class FillFinder {
 
   /** An ID of the gateway's own names no order, but it starts with the time of its making. */
   private boolean precedesOwnId(BookedFill fill) {
-    Matcher own = OWN_ID.matcher(news.clientOrderId());
+    Matcher own = ownId(news.clientOrderId(), state.version());
     return own.matches()
         && fill.order().causeTimeNs / 1_000_000
             <= Long.parseLong(own.group(1), Character.MAX_RADIX);

@@ -24,7 +24,9 @@ public final class Agenda {
     /** Ask the venue whether the order still rests. */
     ASK,
     /** Stop waiting for the fills that the venue's total has shown. */
-    MISS_FILLS
+    MISS_FILLS,
+    /** Try again to cancel the order through another login. */
+    CROSS_AGAIN
   }
 
   record Due(Task task, long timeNs) {}

@@ -8,6 +8,7 @@ import dev.twinlane.gateway.state.fill.FillFinder;
 import dev.twinlane.gateway.state.login.AwaitedRequest;
 import dev.twinlane.gateway.state.login.Login;
 import dev.twinlane.gateway.state.report.Execution;
+import dev.twinlane.gateway.state.report.Proofs;
 import dev.twinlane.gateway.state.table.LongMap;
 import dev.twinlane.gateway.state.table.SortedKeys;
 import dev.twinlane.io.BadInputException;
@@ -251,6 +252,11 @@ public final class Book {
     return touched(names.find(id));
   }
 
+  /** Like {@link #find(String)}, but it changes nothing. */
+  public @Nullable LiveOrder peek(String id) {
+    return names.find(id);
+  }
+
   /** Returns whether an ID finds an order whose login is lost. It changes nothing. */
   public boolean isOnALostLogin(String id) {
     LiveOrder order = names.find(id);
@@ -319,7 +325,7 @@ public final class Book {
 
   /** Returns whether a strategy's request, or one of the gateway's own, may have borne an ID. */
   public boolean hasUsed(String id) {
-    return sentId(id).isPresent() || FillFinder.OWN_ID.matcher(id).matches();
+    return sentId(id).isPresent() || FillFinder.ownId(id, version.getAsInt()).matches();
   }
 
   private Optional<OrderIds.Parts> sentId(String text) {
@@ -426,6 +432,10 @@ public final class Book {
 
   /** Notes that a request has its number. */
   void await(LiveOrder order, LiveOrder.Request request) {
+    if (request.kind() == Order.Kind.REPLACE && version.getAsInt() >= Proofs.SINCE) {
+      long earlier = order.requests.isEmpty() ? 0 : order.filledAtReplace;
+      order.filledAtReplace = Math.max(earlier, order.filledQuantity);
+    }
     order.requests.add(request);
     index(order, request);
   }
@@ -465,8 +475,16 @@ public final class Book {
 
   /** Makes an ID that the venue has accepted the one that later changes refer to. */
   public void moveChain(LiveOrder order, String id) {
+    onNamed(order, id, order.moveTo(id));
+  }
+
+  /** Has the ID of a cancel through another login find its order, whatever becomes of it. */
+  void addCrossId(LiveOrder order, String id) {
+    onNamed(order, id, order.addCrossId(id));
+  }
+
+  private void onNamed(LiveOrder order, String id, @Nullable String dropped) {
     touch(order);
-    String dropped = order.moveTo(id);
     names.onMoved(order, id, dropped);
     if (dropped != null) {
       leaveToTheDisks(order, dropped);
@@ -488,7 +506,7 @@ public final class Book {
       kept.add(order);
       if (kept.size() > FINISHED_KEPT) {
         LiveOrder oldest = kept.remove();
-        oldest.ids.forEach(id -> leaveToTheDisks(oldest, id));
+        oldest.names().forEach(id -> leaveToTheDisks(oldest, id));
         forget(oldest);
       }
     }

@@ -2,21 +2,27 @@ package dev.twinlane.gateway.state.order;
 
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.login.Detour;
+import dev.twinlane.gateway.state.login.Holding;
 import dev.twinlane.gateway.state.login.Login;
 import dev.twinlane.gateway.state.login.Outgoing;
 import dev.twinlane.gateway.state.report.Copies;
 import dev.twinlane.gateway.state.report.Execution;
 import dev.twinlane.wire.Order;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Cancels a lost login's doomed orders through a surviving login, where the venue allows that.
  *
  * <p>Such a cancel is no request of its order, so it holds nothing up, and the order's own login
- * cancels as usual once it is back. Its answer ends the order only if it shows that the books lack
- * nothing. It says nothing of a request in doubt. {@code lost-login.pml} checks these rules.
+ * cancels as usual once it is back. Its ID finds the order, though. Its confirmation ends the order
+ * once the books lack nothing, and says nothing of a request in doubt. {@code lost-login.pml}
+ * checks these rules.
  */
 public final class CrossCancels {
+  /** The cluster version from which such a cancel's ID and its confirmation are kept. */
+  public static final int CHAINED_FROM = 6;
+
   /** An ID of the gateway's own has only one capital otherwise. */
   private static final String MARK = "XX";
 
@@ -24,14 +30,23 @@ public final class CrossCancels {
   private static final long RETRY_NS = 500_000_000L;
   private static final int MOST_TRIES = 8;
 
+  /** After a round of tries has failed, the next begins so much later. */
+  private static final long PAUSE_NS = 8_000_000_000L;
+
   private final GatewayState state;
   private final Book book;
   private final Router router;
+  private final Transitions transitions;
 
-  CrossCancels(GatewayState state, Book book, Router router) {
+  CrossCancels(GatewayState state, Book book, Router router, Transitions transitions) {
+    this.transitions = transitions;
     this.state = state;
     this.book = book;
     this.router = router;
+  }
+
+  private boolean isChained() {
+    return state.version() >= CHAINED_FROM;
   }
 
   public static boolean hasMade(String id) {
@@ -50,12 +65,25 @@ public final class CrossCancels {
       if (needed && !detour.inUse) {
         detour.inUse = true;
         book.accounts().forEach(account -> noteAll(account.uncancelled));
+        if (isChained()) {
+          login.requests.from(0).forEach(inDoubt -> note(inDoubt.order()));
+        }
       } else if (!needed && detour.inUse) {
         detour.end();
       }
+      endPauses(login);
       if (detour.inUse) {
         send(login);
       }
+    }
+  }
+
+  private void endPauses(Login login) {
+    LiveOrder order;
+    while ((order = book.agenda.due(Agenda.Task.CROSS_AGAIN, login, state.timeNs())) != null) {
+      book.agenda.remove(Agenda.Task.CROSS_AGAIN, order);
+      login.detour.done.remove(order.ids.get(0));
+      note(order);
     }
   }
 
@@ -66,7 +94,7 @@ public final class CrossCancels {
     }
   }
 
-  private static void noteAll(OrderList orders) {
+  private void noteAll(OrderList orders) {
     for (LiveOrder order = orders.after(Long.MIN_VALUE);
         order != null;
         order = orders.after(order.root.id)) {
@@ -74,8 +102,16 @@ public final class CrossCancels {
     }
   }
 
-  private static boolean note(LiveOrder order) {
-    if (!order.doomed || !reaches(order)) {
+  private boolean note(LiveOrder order) {
+    if (!reaches(order) || order.crossCancelledNs != 0) {
+      return false;
+    } else if (isChained()
+        && order.requests.stream().anyMatch(request -> request.kind() == Order.Kind.CANCEL)) {
+      // Its strategy's cancel may never have left the lost site.
+      order.doomed = true;
+      book.touch(order);
+    }
+    if (!order.doomed) {
       return false;
     }
     Detour detour = order.login.detour;
@@ -116,10 +152,10 @@ public final class CrossCancels {
 
   private void cancel(String name, int tries, Login carrier) {
     LiveOrder order = book.find(name);
-    if (order == null || !order.doomed || !reaches(order)) {
+    if (order == null || !order.doomed || !reaches(order) || order.crossCancelledNs != 0) {
       return;
     } else if (tries == MOST_TRIES) {
-      order.login.detour.done.add(name);
+      stopTrying(order, true);
       return;
     }
     Order own = new Order();
@@ -127,20 +163,80 @@ public final class CrossCancels {
     own.kind = Order.Kind.CANCEL;
     own.maxAgeNs = Order.NEVER_EXPIRES;
     String id = MARK + router.nextOwnId().substring(1);
+    List<String> possible = isChained() ? order.possibleIds() : List.of(order.lastId());
+    String originalId = possible.get(tries % possible.size());
+    if (isChained()) {
+      book.addCrossId(order, id);
+    }
     carrier.ownShare.onSent();
-    carrier.send(number -> new Outgoing.Unawaited(number, order.request(number, id, own)));
+    carrier.send(
+        number -> new Outgoing.Unawaited(number, order.request(number, id, own, originalId)));
     order.login.detour.underWay.put(name, new Detour.Attempt(name, state.timeNs(), tries + 1));
   }
 
-  /** Hears the answer to such a cancel. Returns whether it may end its order in the books. */
-  public boolean onAnswer(LiveOrder order, Execution news) {
-    boolean cancelled = news.kind() == Execution.Kind.CANCELLED && news.leavesQuantity() <= 0;
-    Detour detour = order.login.detour;
-    if ((cancelled || news.kind() == Execution.Kind.NOTHING_TO_CHANGE)
-        && detour.underWay.remove(order.ids.get(0)) != null) {
-      detour.done.add(order.ids.get(0));
-      send(order.login);
+  private void stopTrying(LiveOrder order, boolean mayRest) {
+    order.login.detour.done.add(order.ids.get(0));
+    if (mayRest && isChained() && order.rests()) {
+      book.agenda.put(Agenda.Task.CROSS_AGAIN, order, state.timeNs() + PAUSE_NS);
     }
-    return Copies.endsIt(order, news);
+  }
+
+  /**
+   * Hears the answer to such a cancel. Returns whether it may end its order in the books now. If it
+   * {@code confirms} the cancel and may not, it is kept.
+   */
+  public boolean onAnswer(LiveOrder order, Execution news, boolean confirms) {
+    boolean endsIt = confirms && Copies.endsIt(order, news);
+    if (confirms && !endsIt && isChained() && order.rests()) {
+      order.crossCancelledNs = news.timeNs();
+      order.crossCancelledTotal = news.filledQuantity();
+    }
+    Detour.Attempt attempt = order.login.detour.underWay.get(order.ids.get(0));
+    if (attempt != null && (confirms || news.kind() == Execution.Kind.NOTHING_TO_CHANGE)) {
+      onOutcome(order, attempt, !confirms && news.facts().status() != Execution.Status.ENDED);
+    }
+    return endsIt;
+  }
+
+  /** A venue that calls an order unknown may have it under another ID. */
+  private void onOutcome(LiveOrder order, Detour.Attempt attempt, boolean mayRest) {
+    boolean hasAnotherId = mayRest && isChained() && attempt.tries() < order.possibleIds().size();
+    Login carrier = hasAnotherId ? carrierFor(order.login) : null;
+    if (hasAnotherId && carrier == null) {
+      return;
+    }
+    order.login.detour.underWay.remove(attempt.order());
+    if (carrier != null) {
+      cancel(attempt.order(), attempt.tries(), carrier);
+    } else {
+      stopTrying(order, mayRest);
+    }
+    send(order.login);
+  }
+
+  /**
+   * Ends an order whose cancel is confirmed, if the books have caught up with that confirmation.
+   * Returns whether it has. Its own login tells the end in its place while it replays.
+   */
+  boolean endIfConfirmed(LiveOrder order) {
+    if (order.crossCancelledNs == 0) {
+      return false;
+    }
+    Holding holding = order.login.holding();
+    boolean isBack = holding.isOpen() && !order.login.standing.isLost();
+    boolean ends =
+        order.rests()
+            && (isBack || (!order.recounted && (holding.isOpen() || holding.isFree())))
+            && order.requests.stream().allMatch(request -> request.kind() == Order.Kind.CANCEL)
+            && order.filledQuantity == order.crossCancelledTotal;
+    if (ends) {
+      transitions.cancel(order, state.now("it was cancelled through another login"));
+    }
+    if (!order.rests()) {
+      book.touch(order);
+      order.crossCancelledNs = 0;
+      order.crossCancelledTotal = 0;
+    }
+    return ends;
   }
 }

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,6 +131,21 @@ public final class LiveOrder extends Indexed {
   /** Whether the venue has called it calculated while a part of it rested. */
   public boolean restsCalculated;
 
+  /** The most that had filled when any of its unanswered replaces got its number. */
+  public long filledAtReplace;
+
+  /** The IDs of the latest cancels that have gone through other logins. They find it too. */
+  List<String> crossIds = List.of();
+
+  /** When the venue confirmed such a cancel, which the books could not take yet; or 0. */
+  long crossCancelledNs;
+
+  /** How much had filled by that confirmation. */
+  long crossCancelledTotal;
+
+  /** The time of the latest report that gave its totals, or 0 unless its venue has a drop copy. */
+  public long toldNs;
+
   /** See {@link Agenda}. Few orders have a task, so the others share one empty map. */
   Map<Agenda.Task, Long> dueNs = Collections.emptyMap();
 
@@ -199,6 +215,13 @@ public final class LiveOrder extends Indexed {
     replacedMark = (int) fields.number(replacedMark);
     rescaled = fields.flag(rescaled);
     restsCalculated = fields.flag(restsCalculated);
+    if (fields.goesOn((filledAtReplace | crossCancelledNs | toldNs) != 0 || !crossIds.isEmpty())) {
+      filledAtReplace = fields.number(filledAtReplace);
+      crossIds = fields.texts(crossIds);
+      crossCancelledNs = fields.number(crossCancelledNs);
+      crossCancelledTotal = fields.number(crossCancelledTotal);
+      toldNs = fields.number(toldNs);
+    }
   }
 
   void setDue(Agenda.Task task, long timeNs) {
@@ -208,6 +231,11 @@ public final class LiveOrder extends Indexed {
 
   public boolean rests() {
     return leavesQuantity > 0;
+  }
+
+  /** Returns whether a cancel has already been refused, and sent again. */
+  public boolean hasOutlivedACancel() {
+    return refusals > 0;
   }
 
   long allowedLeaves() {
@@ -291,7 +319,7 @@ public final class LiveOrder extends Indexed {
     return !chainBroken && requests.get(requests.size() - 1).kind() != Order.Kind.CANCEL;
   }
 
-  private String lastId() {
+  String lastId() {
     // The venue may never have got the replace that a refused cancel has named.
     boolean passesOver = requests.isEmpty() || (doomed && refusals % 2 == 1);
     return passesOver ? acceptedId() : requests.get(requests.size() - 1).id;
@@ -304,18 +332,45 @@ public final class LiveOrder extends Indexed {
     return dropped;
   }
 
+  /** Notes a cancel through another login. Returns the ID that no longer finds it, if any. */
+  @Nullable String addCrossId(String id) {
+    crossIds = new ArrayList<>(crossIds);
+    crossIds.add(id);
+    return crossIds.size() > RECENT_IDS ? crossIds.remove(0) : null;
+  }
+
+  /** Returns each ID that finds it while it is remembered. */
+  List<String> names() {
+    return crossIds.isEmpty() ? ids : Stream.concat(ids.stream(), crossIds.stream()).toList();
+  }
+
+  /** Returns each ID under which the venue may have it now, the accepted one first. */
+  List<String> possibleIds() {
+    Stream<String> inDoubt =
+        requests.stream().filter(one -> one.kind() == Order.Kind.REPLACE).map(Request::id);
+    return Stream.concat(Stream.of(acceptedId()), inDoubt).toList();
+  }
+
   /** Returns whether a change's quantity depends on a habit of the venue's that is in doubt. */
   boolean cannotBeSized(Order change) {
     return change.kind == Order.Kind.REPLACE && filledQuantity > 0 && login.mayCountAnew();
   }
 
   Outgoing.Request request(long number, String id, Order intent) {
+    return request(number, id, intent, lastId());
+  }
+
+  Outgoing.Request request(long number, String id, Order intent, String originalId) {
     long toRest = intent.kind == Order.Kind.CANCEL ? leavesQuantity : intent.quantity;
     long counted = intent.kind == Order.Kind.REPLACE && login.countsAnew ? 0 : filledQuantity;
-    return new Outgoing.Request(number, id, subject(), intent, counted + toRest);
+    return new Outgoing.Request(number, id, subject(originalId), intent, counted + toRest);
   }
 
   public Outgoing.Subject subject() {
-    return new Outgoing.Subject(lastId(), venueId, strategy, root, account, ticker);
+    return subject(lastId());
+  }
+
+  private Outgoing.Subject subject(String id) {
+    return new Outgoing.Subject(id, venueId, strategy, root, account, ticker);
   }
 }

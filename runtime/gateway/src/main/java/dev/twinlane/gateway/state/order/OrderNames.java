@@ -1,6 +1,7 @@
 package dev.twinlane.gateway.state.order;
 
 import dev.twinlane.gateway.state.table.NameIndex;
+import java.util.List;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,8 @@ final class OrderNames {
     IntArrayList slots = index.candidates(id);
     for (int i = 0; i < slots.size(); i++) {
       LiveOrder order = shelf.get(slots.getInt(i));
-      boolean bearsIt = order.awaited(id) != null || (order.isRemembered && order.ids.contains(id));
+      boolean bearsIt =
+          order.awaited(id) != null || (order.isRemembered && order.names().contains(id));
       // Only a venue that invents a strategy's IDs can make two orders bear one.
       if (bearsIt && (best == null || Census.AS_LISTED.compare(order, best) > 0)) {
         best = order;
@@ -34,15 +36,17 @@ final class OrderNames {
     if (order.slot < 0) {
       shelf.add(order);
     }
-    for (int i = 0; !order.isRemembered && i < order.ids.size(); i++) {
-      index.add(order.ids.get(i), order.slot);
+    List<String> names = order.names();
+    for (int i = 0; !order.isRemembered && i < names.size(); i++) {
+      index.add(names.get(i), order.slot);
     }
     order.isRemembered = true;
   }
 
   void forget(LiveOrder order) {
-    for (int i = 0; order.isRemembered && i < order.ids.size(); i++) {
-      index.remove(order.ids.get(i), order.slot);
+    List<String> names = order.names();
+    for (int i = 0; order.isRemembered && i < names.size(); i++) {
+      index.remove(names.get(i), order.slot);
     }
     order.isRemembered = false;
     freeIfNameless(order);
@@ -65,7 +69,7 @@ final class OrderNames {
     return request.id().equals(order.ids.get(0));
   }
 
-  /** An order's chain has gained an ID, and may have dropped one. */
+  /** An order has gained an ID, and may have dropped one. */
   void onMoved(LiveOrder order, String id, @Nullable String dropped) {
     if (order.isRemembered) {
       index.add(id, order.slot);

@@ -4,8 +4,10 @@ import dev.twinlane.gateway.state.login.Login;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.Order;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -111,6 +113,23 @@ final class OrderRecords {
     }
     putText(value);
     return value;
+  }
+
+  List<String> texts(List<String> values) {
+    long count = number(values.size());
+    List<String> all = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      all.add(text(storing ? values.get(i) : ""));
+    }
+    return List.copyOf(all);
+  }
+
+  /**
+   * Returns whether the fields of a later version follow. They are stored only if one is in use, so
+   * that the former release reads all that is written before that version.
+   */
+  boolean goesOn(boolean inUse) {
+    return storing ? inUse : at < bytes.length;
   }
 
   private void makeRoom(int count) {

@@ -68,7 +68,7 @@ public class Router {
     this.ownCancels = ownCancels;
     this.effects = effects;
     stuck = new StuckChanges(state);
-    crossCancels = new CrossCancels(state, book, this);
+    crossCancels = new CrossCancels(state, book, this, new Transitions(state, book, effects));
     deadRequests = new DeadRequests(state, book, this);
     routes = new Routes(state, this, stuck);
     book.accounts().stream().filter(Account::waits).forEach(this::noteThatItWaits);
@@ -186,6 +186,7 @@ public class Router {
 
   /** Does what the end of an order's request has made possible. */
   public void onSettled(LiveOrder order) {
+    crossCancels.endIfConfirmed(order);
     askAgainIfEnded(order);
     askIfDue(order);
     book.retireIfFinished(order);
@@ -556,7 +557,9 @@ public class Router {
         && !(state.feed().isOpen() && login.ownShare.isUsedUp(login.throttle.rate()))
         && !isCrowded(login)) {
       LiveOrder order = login.ownRequestsDue.take(book.shelf);
-      if (order.needsOwnRequest()) {
+      if (crossCancels.endIfConfirmed(order)) {
+        book.retireIfFinished(order);
+      } else if (order.needsOwnRequest()) {
         cancelOrTrim(order);
       }
     }

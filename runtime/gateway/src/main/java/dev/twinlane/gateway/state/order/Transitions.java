@@ -62,6 +62,9 @@ public class Transitions {
     }
     if (intent.kind == Order.Kind.REPLACE) {
       order.price = intent.price;
+      // No cancel has ended an order that the venue replaces afterwards.
+      order.crossCancelledNs = at.timeNs() > order.crossCancelledNs ? 0 : order.crossCancelledNs;
+      order.crossCancelledTotal = order.crossCancelledNs == 0 ? 0 : order.crossCancelledTotal;
       // Its total may count a fill that the venue has taken back. One trim must mend that.
       long wanted = request.isOwn() ? 0 : intent.quantity;
       order.wantedLeaves = venueLeaves > intent.quantity ? wanted : LiveOrder.ANY;

@@ -15,6 +15,7 @@ import dev.twinlane.gateway.state.order.LiveOrder.Request;
 import dev.twinlane.gateway.state.order.Router;
 import dev.twinlane.gateway.state.order.Transitions;
 import dev.twinlane.wire.Order;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,7 @@ public class Answers {
   private final Transitions transitions;
   private final Totals totals;
   private final Endings endings;
-  private final Trades trades;
+  final Trades trades;
   private final Reading reading;
 
   public Answers(
@@ -105,10 +106,21 @@ public class Answers {
   /** The order's own login may repeat the answer, in its place among that order's reports. */
   private void onCrossAnswer(Login login, Execution news) {
     LiveOrder order = find(login, news);
-    boolean inItsPlace =
-        order != null && login == order.login && news.kind() == Execution.Kind.CANCELLED;
-    if (order != null && (inItsPlace || router.crossCancels.onAnswer(order, news))) {
+    if (order == null) {
+      return;
+    }
+    boolean cancels = news.kind() == Execution.Kind.CANCELLED;
+    boolean chained = state.version() >= CrossCancels.CHAINED_FROM;
+    boolean confirms =
+        cancels
+            && (chained
+                ? new Proofs(news, order, null, true).proveTheEnd()
+                : news.leavesQuantity() <= 0);
+    if ((login == order.login && (cancels || chained))
+        || router.crossCancels.onAnswer(order, news, confirms)) {
       read(login, news, order, null);
+    } else if (chained) {
+      router.onSettled(order);
     }
   }
 
@@ -116,7 +128,7 @@ public class Answers {
   protected void read(
       Login login, Execution said, @Nullable LiveOrder order, @Nullable Request named) {
     boolean ofAnotherLeg = said.facts().leg() && order != null && !said.namesSymbolOf(order.root);
-    Execution news = ofAnotherLeg ? said : endings.weigh(said, order, named);
+    Execution news = ofAnotherLeg ? said : endings.weigh(login, said, order, named);
     boolean rested = order != null && order.rests();
     if (order != null) {
       noticeThatItLives(order, news);
@@ -279,6 +291,15 @@ public class Answers {
     Occasion at = state.now("an operator settled it");
     Request request = order.awaited(id);
     if (order.requests.isEmpty() && !accepted) {
+      transitions.cancel(order, at);
+    } else if (request == null && !accepted && state.version() >= Proofs.SINCE) {
+      for (Request waiting : order.requests) {
+        if (!waiting.isOwn()) {
+          return "settle " + waiting.id() + " first, which is unanswered and for the same order";
+        }
+      }
+      // The gateway's own requests only served to end the order.
+      List.copyOf(order.requests).forEach(own -> book.stopAwaiting(order, own));
       transitions.cancel(order, at);
     } else if (request == null) {
       return id + " is answered already";

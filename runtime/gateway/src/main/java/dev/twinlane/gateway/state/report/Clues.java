@@ -22,13 +22,13 @@ public record Clues(
   /** How clearly a message says that an order is gone. The log stores these by position. */
   public enum Sign {
     NONE,
-    /** The status Rejected, by which a venue may mean only the request. */
+    /** The status Rejected, or "too late", by which a venue may mean only the request. */
     HINT,
     /** Words for an order that is gone, which some venues also use of one that lives. */
     CLAIM,
     PROOF;
 
-    /** Returns whether the two prove an end together: a proof, or a claim and any other sign. */
+    /** Returns whether the two end an order at cluster version 5. See {@link Proofs#isGone}. */
     boolean provesWith(Sign other) {
       return ordinal() + other.ordinal() >= PROOF.ordinal();
     }

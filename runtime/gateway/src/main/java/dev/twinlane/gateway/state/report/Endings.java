@@ -1,6 +1,7 @@
 package dev.twinlane.gateway.state.report;
 
 import dev.twinlane.gateway.state.GatewayState;
+import dev.twinlane.gateway.state.login.Login;
 import dev.twinlane.gateway.state.order.Agenda;
 import dev.twinlane.gateway.state.order.Book;
 import dev.twinlane.gateway.state.order.LiveOrder;
@@ -13,19 +14,8 @@ import dev.twinlane.wire.Order;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides what proves an order's end. An order that ends in the books is never cancelled again, so
- * one whose end is in doubt stays open. These are proofs:
- *
- * <ul>
- *   <li>A report calls the order cancelled, expired or rejected, or leaves nothing of it. A
- *       rejection proves nothing while it may mean a change of the order, nor a cancel of an ID
- *       that a replace has succeeded.
- *   <li>A report calls a day order done for the day, or calculated with nothing left. A longer
- *       order comes back in the morning, whatever LeavesQty says.
- *   <li>A bust or a correction may speak of its trade, so its status and LeavesQty must agree.
- *   <li>The {@linkplain Sign signs} of a refused cancel and of a question's answer add up to a
- *       proof. Silence is no sign, and neither is the refusal of a whole message.
- * </ul>
+ * Rewords each report, so that those who read it next see an order's end only where {@link Proofs}
+ * lists one. In a doubt the order stays open, and the gateway asks after it or cancels it.
  */
 final class Endings {
   private final GatewayState state;
@@ -46,7 +36,81 @@ final class Endings {
    *
    * @param named the unanswered request whose ID the report bears
    */
-  Execution weigh(Execution news, @Nullable LiveOrder order, @Nullable Request named) {
+  Execution weigh(Login login, Execution said, @Nullable LiveOrder order, @Nullable Request named) {
+    Execution news = reword(said, order, named);
+    if (order == null || !order.rests() || !goesByProofs()) {
+      return news;
+    }
+    Proofs proofs = new Proofs(said, order, named, Reading.mayBeACopy(login, order, said));
+    if (!proofs.proveTheEnd()) {
+      return leaveOpen(news, order, named, proofs.restByTheBooks());
+    }
+    boolean foundFilled = said.kind() == Kind.INCONCLUSIVE;
+    return foundFilled ? news.as(Kind.FOUND_CANCELLED, Status.ENDED, 0) : news;
+  }
+
+  private boolean goesByProofs() {
+    return state.version() >= Proofs.SINCE;
+  }
+
+  /** Takes from a report all that would end its order, of which {@code rest} then stays. */
+  private Execution leaveOpen(Execution news, LiveOrder order, @Nullable Request named, long rest) {
+    boolean isNew = named != null && !isChange(named);
+    Execution open =
+        switch (news.kind()) {
+          case FILL, BUSTED, CORRECTED, RESTATED -> withRest(news, order, rest);
+          case ACCEPTED ->
+              isNew && news.facts().status() != Status.ENDED ? news : withRest(news, order, rest);
+          case CANCELLED -> notCancelled(news, order, named);
+          case FOUND_CANCELLED -> news.as(Kind.INCONCLUSIVE, Status.UNSTATED, rest);
+          case REJECTED -> notRejected(news, order, named);
+          case CHANGE_REJECTED, NOTHING_TO_CHANGE -> isNew ? takenInDoubt(news, order) : news;
+          case PENDING, FOUND_RESTING, INCONCLUSIVE, MESSAGE_REJECTED, OTHER -> news;
+        };
+    if (!open.equals(news) && !order.asked) {
+      ask(order);
+    }
+    return open;
+  }
+
+  private static Execution withRest(Execution news, LiveOrder order, long rest) {
+    if (news.resting() != 0) {
+      return news;
+    }
+    Status status = news.facts().status() == Status.PENDING ? Status.PENDING : Status.RESTING;
+    return news.as(news.kind(), status, rest > 0 ? rest : order.leavesQuantity);
+  }
+
+  /** It may cancel a part, or refuse the change whose ID it bears. */
+  private static Execution notCancelled(Execution news, LiveOrder order, @Nullable Request named) {
+    long leaves = news.leavesQuantity();
+    if (leaves > 0 && (leaves < order.leavesQuantity || !isChange(named))) {
+      return news.as(Kind.CANCELLED, Status.RESTING, leaves);
+    }
+    order.doomed |= named != null && named.kind() == Order.Kind.CANCEL;
+    Kind kind = isChange(named) ? Kind.CHANGE_REJECTED : Kind.INCONCLUSIVE;
+    return news.as(kind, Status.UNSTATED, leaves);
+  }
+
+  /** {@link Reading} ends no order by the refusal of a change, a second copy or a question. */
+  private static Execution notRejected(Execution news, LiveOrder order, @Nullable Request named) {
+    boolean mayAnswer = named == null && order.asked && bearsItsId(news, order);
+    if (isChange(named) || news.facts().duplicate() || mayAnswer) {
+      return news;
+    }
+    return named != null
+        ? takenInDoubt(news, order)
+        : news.as(Kind.CHANGE_REJECTED, news.facts().status(), news.leavesQuantity());
+  }
+
+  /** A new order that may or may not be refused counts as accepted, so that it can be cancelled. */
+  private static Execution takenInDoubt(Execution news, LiveOrder order) {
+    order.doomed = true;
+    return news.as(Kind.ACCEPTED, Status.RESTING, Execution.UNSTATED);
+  }
+
+  /** Reads the venues' other ways of saying a thing. Up to version 5, nothing else is checked. */
+  private Execution reword(Execution news, @Nullable LiveOrder order, @Nullable Request named) {
     Status status = news.facts().status();
     boolean dormant = status == Status.DONE_FOR_DAY || status == Status.CALCULATED;
     if (order == null || !applies()) {
@@ -146,9 +210,9 @@ final class Endings {
   }
 
   /** Some venues answer a change under its order's ID. */
-  private static boolean mayRefuseAChange(
-      Execution news, LiveOrder order, @Nullable Request named) {
+  private boolean mayRefuseAChange(Execution news, LiveOrder order, @Nullable Request named) {
     return news.kind() == Kind.REJECTED
+        && (!goesByProofs() || bearsItsId(news, order))
         && news.facts().status() == Status.REJECTED
         && !news.facts().duplicate()
         && named == null
@@ -156,14 +220,22 @@ final class Endings {
         && !order.requests.isEmpty();
   }
 
+  private static boolean bearsItsId(Execution news, LiveOrder order) {
+    return news.clientOrderId().isEmpty() || order.ids.contains(news.clientOrderId());
+  }
+
   private static boolean isChange(@Nullable Request request) {
     return request != null && request.kind() != Order.Kind.NEW;
   }
 
-  /** Hears the refusal of a cancel that calls the order gone. */
+  /**
+   * Hears the refusal of a cancel that calls the order gone. One that calls it filled comes here
+   * only once its strategy has heard of its end.
+   */
   void onCancelMissed(LiveOrder order, Execution refusal) {
     if (applies()) {
-      order.refusalSign = max(Sign.HINT, refusal.facts().clues().sign());
+      boolean filled = goesByProofs() && refusal.facts().status() == Status.FILLED;
+      order.refusalSign = filled ? Sign.PROOF : max(Sign.HINT, refusal.facts().clues().sign());
     }
   }
 
@@ -181,7 +253,9 @@ final class Endings {
 
   /** Returns whether an order that a cancel has missed is known to be gone. */
   boolean isGone(LiveOrder order) {
-    return !applies() || order.refusalSign.provesWith(order.answerSign);
+    return goesByProofs()
+        ? Proofs.isGone(order)
+        : !applies() || order.refusalSign.provesWith(order.answerSign);
   }
 
   /** Has the gateway ask the venue whether an order still rests. */

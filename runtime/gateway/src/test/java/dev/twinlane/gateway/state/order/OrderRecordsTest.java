@@ -8,6 +8,7 @@ import dev.twinlane.wire.Order;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Proxy;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +33,8 @@ class OrderRecordsTest {
       Class<?> type = field.getType();
       if (type == String.class && !Modifier.isFinal(field.getModifiers())) {
         field.set(order, "€".repeat(40) + ++next);
+      } else if (type == List.class && !Modifier.isFinal(field.getModifiers())) {
+        field.set(order, List.of("fourth", "fifth"));
       } else if (!Modifier.isFinal(field.getModifiers()) && type != Map.class) {
         field.set(
             order,

@@ -1,0 +1,16 @@
+# KN4: two doubtful signs ended a live order
+
+**Found by** a model reading the known issues.
+
+**Seen.** A venue refused a cancel as too late, as in an auction, and found no order by a question. The books ended the order, and `halt --cancel-orders` exited with 0 while it rested.
+
+**Cause.** `Endings` added signs up, and two that each prove nothing made a proof.
+
+**Fix.** From cluster version 6, a refused cancel ends its order only if it calls the order ended or unknown (`Proofs.isGone`). "Too late" and a bare Rejected never do, whatever a question brings, and the cancel goes again.
+
+**Left.** One pair stays, for [venues that give no reason](to1-cancel-refused-with-no-reason.md): a refusal with the OrderID NONE and no reason, and a question that is answered with "unknown". Both are FIX's own words for an unknown order. They count only from the second cancel, so a refusal that passes loses nothing.
+A venue that says both twice of a live order cannot be told from one that has dropped it. Without this pair, each order that such a venue drops would need an operator.
+
+**Cost.** An order that a venue has dropped, and then only calls too late, needs `settle`. One that ends by the pair takes 2.5 s longer.
+
+**Test.** `ProvenEndsTest.doubtfulSignsDoNotAddUpToAProof`.
