@@ -151,7 +151,9 @@ public final class GatewayClock {
     }
     long wallNs = environment.wallClockNs();
     long aheadNs = wallNs - theirNs;
-    if (aheadNs >= -AGREEMENT_NS && aheadNs <= Math.max(AGREEMENT_NS, ageNs)) {
+    // A reading's age may explain a difference, but does not undo one that another has shown.
+    long mostAheadNs = source == Source.NONE ? Math.max(AGREEMENT_NS, ageNs) : AGREEMENT_NS;
+    if (aheadNs >= -AGREEMENT_NS && aheadNs <= mostAheadNs) {
       set(wallNs, Source.WALL_CLOCK);
     } else if (source == Source.NONE && decisive) {
       set(theirNs, Source.ANOTHER_CLOCK);
@@ -275,7 +277,9 @@ public final class GatewayClock {
     }
     long elapsedNs = nowNs - sampledNs;
     long movedNs = measuredNs - wallOffsetNs;
-    if (Math.abs(movedNs) <= JUMP_NS + elapsedNs / 8) {
+    long mostDriftNs = JUMP_NS + elapsedNs / 8;
+    // A pause can hide a step, and a time that is ahead cannot be taken back.
+    if (movedNs >= -mostDriftNs && movedNs <= Math.min(mostDriftNs, AGREEMENT_NS / 2)) {
       offsetNs += movedNs;
       steadyOffsetNs += movedNs;
     } else {
@@ -286,7 +290,11 @@ public final class GatewayClock {
       }
     }
     if (Math.abs(measuredNs - offsetNs) <= AGREEMENT_NS) {
-      // Others have borne out any jump forward, so it is no pull.
+      // Others have borne out any jump forward, so it is no pull. Their times fall short by their
+      // way here, so if they bear out most of it, the wall clock gives the rest.
+      if (isSet() && offsetNs - steadyOffsetNs > measuredNs - offsetNs) {
+        offsetNs = Math.max(offsetNs, measuredNs);
+      }
       steadyOffsetNs = Math.max(steadyOffsetNs, Math.min(offsetNs, measuredNs));
     }
     wallOffsetNs = measuredNs;

@@ -145,6 +145,35 @@ class GatewayClockTest {
   }
 
   @Test
+  void aStepOfTheWallClockDuringAPauseIsNoDrift() {
+    world.node("north.log").pauseFor(10 * SECOND);
+    world.node("north.log").jumpWallClock(1000);
+    world.runFor(11 * SECOND);
+    assertThat(clock.timeNs() - startNs).isBetween(10_999 * MS, 11_001 * MS);
+  }
+
+  @Test
+  void aReadingThatWaitedOutAPauseDoesNotMakeAFastWallClockTrusted() {
+    GatewayClock fast =
+        world.start("south.log", env -> new Reader(new GatewayClock(env))).agent().clock;
+    world.node("south.log").jumpWallClock(1000);
+    world.runFor(SECOND);
+    fast.onReading(clock.timeNs(), 0, true);
+    world.runFor(2 * SECOND);
+    fast.onReading(clock.timeNs(), 2 * SECOND, true);
+    assertThat(fast.timeNs() - clock.timeNs()).isBetween(-MS, MS);
+  }
+
+  @Test
+  void afterASuspensionItDoesNotStaySlowByTheWayOfTheTimeThatBoreItOut() {
+    world.node("north.log").jumpWallClock(1500);
+    world.runFor(20 * MS);
+    clock.onReached(startNs + (1520 - 7) * MS);
+    world.runFor(SECOND);
+    assertThat(clock.timeNs() - startNs).isBetween(2519 * MS, 2521 * MS);
+  }
+
+  @Test
   void messagesThatAreOnlyDelayedTakeNoLeadBack() {
     Rig rig = Rig.scripted("A");
     rig.world.node(Rig.VENUE).jumpWallClock(600);
