@@ -63,9 +63,11 @@ public final class Backlog {
   }
 
   final int strategy;
-  final SubscribedSymbols symbols;
   final Blocks blocks;
   private final Runnable onFirstEntry;
+
+  /** Those of the present replica, so that none of an earlier one stay in the heap. */
+  SubscribedSymbols symbols;
 
   /** It has been given all that concerns it up to here, and takes none of that again. */
   long givenThrough;

@@ -43,6 +43,7 @@ public final class BacklogReader {
     cursor = replayer.cursor();
     cursor.cause = Order.Cause.TICK;
     runner = replica.runner();
+    backlog.symbols = replica.subscription();
   }
 
   /** Returns the objects that the delivery of a tick reads. */

@@ -43,6 +43,12 @@ import org.jspecify.annotations.Nullable;
  * #hash}.
  */
 public final class Replica implements Stateful {
+  /** A symbol's place in the {@link SymbolIndex}, its prices, and its routes in the worker. */
+  private static final long HEAP_BYTES_A_SYMBOL = 400;
+
+  /** The index has a symbol's name, and so have the first deployment and the latest few. */
+  private static final long COPIES_OF_A_NAME = 4;
+
   private final Deployment deployment;
   private final Ledger ledger;
   private final Runner runner;
@@ -376,9 +382,15 @@ public final class Replica implements Stateful {
     return ledger.memory.bytes();
   }
 
-  /** Returns about how much heap its code's fields take. Slow; any thread may call it. */
+  /** Returns about how much heap it takes. Slow; any thread may call it. */
   public long heapBytes() {
-    return SetUpObjects.bytes(code);
+    return SetUpObjects.bytes(code) + tableBytes(deployment);
+  }
+
+  /** Returns about how much heap a replica takes for its symbols, whatever its code. */
+  public static long tableBytes(Deployment deployment) {
+    return HEAP_BYTES_A_SYMBOL * deployment.symbols().length
+        + COPIES_OF_A_NAME * deployment.instruments().names().length();
   }
 
   /** Returns whether its code has any field for {@link #hiddenState} to look at. */

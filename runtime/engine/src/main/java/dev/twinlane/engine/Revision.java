@@ -113,7 +113,7 @@ final class Revision {
       return false;
     }
     Memory memory = old.memory();
-    made = new Replica(next, position, artifacts.code().get(), memory);
+    made = new Replica(next, position, artifacts.code().get(), symbols(), memory);
     bug = made.declare(artifacts.data());
     if (bug.isEmpty() && !former.isLaidOutAs(made.state())) {
       return false;
@@ -134,10 +134,14 @@ final class Revision {
   private void tryOnCopy() {
     Strategy code = artifacts.code().get();
     Memory memory = room.apply(Replica.memoryBytes(next)).fillFrom(old.memory());
-    SubscribedSymbols symbols = new SubscribedSymbols(next);
+    SubscribedSymbols symbols = symbols();
     new Ledger(next, symbols, memory).copyFrom(old.ledger());
     made = new Replica(next, position, code, symbols, memory);
     bug = made.declare(artifacts.data()).or(this::copyState).or(() -> settleIn(next.stateBytes()));
+  }
+
+  private SubscribedSymbols symbols() {
+    return old.subscription().under(next);
   }
 
   private Optional<Throwable> copyState() {
@@ -304,7 +308,7 @@ final class Revision {
       countFailure(old.ledger().fields);
       // Log nodes follow the change even though it failed, and send no more ticks of the symbols
       // that it drops.
-      old.ledger().forgetQuotesMissedUnder(new SubscribedSymbols(next));
+      old.ledger().forgetQuotesMissedUnder(symbols());
       if (action == Entry.Change.Action.RESUME
           && old.ledger().fields.follows(Rule.FAILED_RESUME_ENDS_PAUSE)) {
         // Log nodes cannot see that it failed, and hold the pause to be over.

@@ -10,46 +10,38 @@ import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Lineage;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
-import org.agrona.collections.Long2LongHashMap;
 
 /** A deployment's parameters, and its symbols by index, by feed number and by name. */
 public final class SubscribedSymbols implements Configuration {
   private final Parameters parameters;
+  private final SymbolIndex index;
   private final int[] symbolIds;
   private final List<Instrument> instruments;
   public final PriceValues values;
-  private final Map<String, Integer> byName = new HashMap<>();
   final ParameterUse parameterUse;
   private final BitSet dropped = new BitSet();
-  private final Long2LongHashMap symbols = new Long2LongHashMap(-1);
 
   SubscribedSymbols(Deployment deployment) {
+    this(deployment, new SymbolIndex(deployment));
+  }
+
+  private SubscribedSymbols(Deployment deployment, SymbolIndex index) {
+    this.index = index;
     parameterUse = new ParameterUse(deployment.parameters());
     parameters =
         new Parameters(deployment.parameters(), parameterUse::noteRead, parameterUse::noteInexact);
-    symbolIds = Arrays.stream(deployment.symbols()).distinct().toArray();
-    for (int symbol = 0; symbol < symbolIds.length; symbol++) {
-      symbols.put(symbolIds[symbol], symbol);
-    }
-    instruments = deployment.described();
-    values = new PriceValues(instruments);
-    for (int symbol = 0; symbol < symbolIds.length; symbol++) {
-      byName.putIfAbsent(instruments.get(symbol).name(), symbol);
-    }
-    Map<Integer, Instrument> renamed = new TreeMap<>();
-    for (int symbol = 0; symbol < symbolIds.length; symbol++) {
-      if (!instruments.get(symbol).lineage().formerNames().isEmpty()) {
-        renamed.put(symbol, instruments.get(symbol));
-      }
-    }
-    Lineage.forEachFormerName(renamed, byName::putIfAbsent);
+    symbolIds = index.ids;
+    instruments = index.instruments;
+    values = index.values;
     dropped.set(0, symbolIds.length);
     Arrays.stream(deployment.subscribed()).map(this::symbol).forEach(dropped::clear);
+  }
+
+  /** Returns those of a changed deployment. */
+  SubscribedSymbols under(Deployment next) {
+    return new SubscribedSymbols(next, index.under(next));
   }
 
   @Override
@@ -74,13 +66,13 @@ public final class SubscribedSymbols implements Configuration {
 
   @Override
   public boolean hasSymbol(String name) {
-    return byName.containsKey(name);
+    return index.byName.containsKey(name);
   }
 
   @Override
   public int symbol(String name) {
-    Integer symbol = byName.get(name);
-    if (symbol == null) {
+    int symbol = index.byName.getValue(name);
+    if (symbol == SymbolIndex.NONE) {
       throw new IllegalArgumentException("it has no symbol named " + name);
     }
     return symbol;
@@ -126,6 +118,6 @@ public final class SubscribedSymbols implements Configuration {
 
   /** Returns the index of a feed number, or -1 if it is not subscribed. */
   public int symbol(int symbolId) {
-    return (int) symbols.get(symbolId);
+    return index.byId.get(symbolId);
   }
 }

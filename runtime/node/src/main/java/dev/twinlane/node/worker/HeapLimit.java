@@ -1,11 +1,10 @@
 package dev.twinlane.node.worker;
 
-import dev.twinlane.api.Strategy;
 import dev.twinlane.node.WorkerHooks;
 import java.lang.ref.Reference;
 
 /**
- * How full the heap may be with one more instance of a strategy's code. Each leaves room for the
+ * How full the heap may be with one more replica, or instance of its code. Each leaves room for the
  * next, so what was admitted can be changed and loaded again. A change that is logged has no limit,
  * since its replica would stand still.
  */
@@ -22,12 +21,12 @@ enum HeapLimit {
     this.percent = percent;
   }
 
-  /** Throws {@link OutOfMemoryError} if the heap is fuller while it holds {@code code}. */
-  void require(WorkerHooks hooks, Strategy code) {
+  /** Throws {@link OutOfMemoryError} if the heap is fuller while it holds {@code added}. */
+  void require(WorkerHooks hooks, Object added) {
     try {
       hooks.requireHeapBelow(percent, this == LOAD);
     } finally {
-      Reference.reachabilityFence(code);
+      Reference.reachabilityFence(added);
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.twinlane.node.worker;
 
-import dev.twinlane.api.Strategy;
 import dev.twinlane.wire.Deployment;
 import java.util.HashMap;
 import java.util.List;
@@ -19,8 +18,8 @@ final class PreparedSteps {
     final Set<String> dataHashes;
     final long sinceNs;
 
-    /** A new strategy's code, which takes the heap that its replica will take. */
-    List<Strategy> standIn = List.of();
+    /** What takes the heap that a new strategy's replica will take. */
+    List<Object> standIn = List.of();
 
     Prospect(Set<String> dataHashes, long sinceNs) {
       this.dataHashes = dataHashes;
@@ -41,8 +40,8 @@ final class PreparedSteps {
     return byName.values().stream().anyMatch(prospect -> prospect.dataHashes.contains(hash));
   }
 
-  /** Holds code for as long as the prospect lasts. */
-  void hold(String name, List<Strategy> standIn) {
+  /** Holds a stand-in for as long as the prospect lasts. */
+  void hold(String name, List<Object> standIn) {
     Prospect prospect = byName.get(name);
     if (prospect != null) {
       prospect.standIn = standIn;

@@ -143,11 +143,12 @@ final class Reviser {
         case RESTORE -> Trials.checkRestores(request.deployment(), code, materials.data());
         case LOAD, COPY -> {}
       }
+      List<Object> standIn = isNew ? standIn(request.deployment(), code) : List.of();
       if (isNew) {
-        HeapLimit.NEW_STRATEGY.require(hooks, code);
+        HeapLimit.NEW_STRATEGY.require(hooks, standIn);
       }
       return () -> {
-        preparedSteps.hold(request.deployment().name(), isNew ? List.of(code) : List.of());
+        preparedSteps.hold(request.deployment().name(), standIn);
         answer.accept(AdminMessage.Answer.DONE);
       };
     } catch (OutOfMemoryError noRoom) {
@@ -160,6 +161,11 @@ final class Reviser {
       return () ->
           answer.accept(new AdminMessage.Answer(String.valueOf(refused.getMessage()), false));
     }
+  }
+
+  /** Returns what takes as much heap as a replica will: its code, and room for its symbols. */
+  private static List<Object> standIn(Deployment deployment, Strategy code) {
+    return List.of(code, new byte[Math.toIntExact(Replica.tableBytes(deployment))]);
   }
 
   /** Answers with the heap that a strategy takes. The slot is null if it is not here. */
@@ -371,7 +377,8 @@ final class Reviser {
       return new Tried(outcome, 0);
     }
     HeapLimit.NEW_CODE.require(hooks, last.get(0));
-    return new Tried(outcome, Math.max(0, SetUpObjects.bytes(last.get(0)) - replica.heapBytes()));
+    long nextBytes = SetUpObjects.bytes(last.get(0)) + Replica.tableBytes(next);
+    return new Tried(outcome, Math.max(0, nextBytes - replica.heapBytes()));
   }
 
   /** One strategy's lack of memory must not stop the worker's others. */

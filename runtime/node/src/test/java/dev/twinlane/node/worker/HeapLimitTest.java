@@ -9,6 +9,7 @@ import dev.twinlane.wire.Draft;
 import dev.twinlane.wire.Entry;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -47,13 +48,26 @@ class HeapLimitTest {
     assertThat(rehearse(draft -> draft.parameters.put("rows", "9"))).contains("heap is full");
   }
 
+  @Test
+  void moreSymbolsCountAsGrowthThoughTheCodeHasNoFields() {
+    rig.heapPercent = 10;
+    var tried = tryOut(draft -> IntStream.range(10, 1010).forEach(draft::subscribe));
+
+    assertThat(tried.outcome().problem()).isEmpty();
+    assertThat(tried.heapGrowthBytes()).isGreaterThan(1000L * Long.BYTES);
+  }
+
   private String rehearse(Consumer<Draft> edit) {
+    return tryOut(edit).outcome().problem();
+  }
+
+  private DeployMessage.Rehearsed tryOut(Consumer<Draft> edit) {
     AdminMessage answer =
         rig.ask(
             new DeployMessage.Prepare(
                 rig.replica.deployment().with(edit),
                 Optional.of(Entry.Change.Action.REVISE),
                 DeployMessage.Prepare.Scrutiny.LOAD));
-    return ((DeployMessage.Rehearsed) answer).outcome().problem();
+    return (DeployMessage.Rehearsed) answer;
   }
 }
