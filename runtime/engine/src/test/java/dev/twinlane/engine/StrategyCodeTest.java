@@ -153,6 +153,26 @@ class StrategyCodeTest extends CompiledStrategies {
   }
 
   @Test
+  void theSignOfANanIsRefusedOnlyInNewCode() throws IOException {
+    StrategyCode code = code("", "Math.copySign(1, 0.0 / tick.price());");
+    assertThatThrownBy(() -> code.admit("Mine")).hasMessageContaining("use StrictMath.copySign");
+    assertThat(code.create("Mine")).isNotNull();
+  }
+
+  /** The names are as long as the one that they replace in the class's file. */
+  @ParameterizedTest
+  @CsvSource({"divideExact", "ofJava99999"})
+  void aMemberThatJava17LacksIsRefused(String name) throws IOException {
+    code("", "Math.negateExact(tick.price());").admit("Mine");
+    Path file = directory.resolve("Mine.class");
+    String bytes = Files.readString(file, StandardCharsets.ISO_8859_1);
+    Files.writeString(file, bytes.replace("negateExact", name), StandardCharsets.ISO_8859_1);
+
+    assertThatThrownBy(() -> new StrategyCode(pack()).admit("Mine"))
+        .hasMessageContaining("java.lang.Math." + name + " is not in Java 17");
+  }
+
+  @Test
   void theCheckListsEveryReasonWhereverItIs() throws IOException {
     String source =
         """

@@ -29,6 +29,7 @@ final class DeterminismCheck {
   private static final Pattern MACHINE_ERROR =
       Pattern.compile("java/lang/(StackOverflow|OutOfMemory|VirtualMachine)Error");
 
+  private final boolean admitting;
   private final ClassHierarchy hierarchy;
   private final FieldWrites writes;
   private final ToStringCheck toStrings;
@@ -36,7 +37,8 @@ final class DeterminismCheck {
   private final Set<AbstractInsnNode> lateWrites = new HashSet<>();
   private final Set<String> problems = new LinkedHashSet<>();
 
-  private DeterminismCheck(Program program) {
+  private DeterminismCheck(Program program, boolean admitting) {
+    this.admitting = admitting;
     hierarchy = new ClassHierarchy(program);
     writes = new FieldWrites(program, hierarchy);
     toStrings = new ToStringCheck(program, hierarchy);
@@ -62,7 +64,7 @@ final class DeterminismCheck {
    * cluster is {@code admitting} must pass more than code that is in a log already.
    */
   static List<String> problems(Program program, boolean admitting) {
-    DeterminismCheck check = new DeterminismCheck(program);
+    DeterminismCheck check = new DeterminismCheck(program, admitting);
     for (ClassNode type : program.classes()) {
       if ((type.version & 0xffff) > Opcodes.V17) {
         check.problems.add(
@@ -124,13 +126,18 @@ final class DeterminismCheck {
     return found;
   }
 
+  private Optional<String> objection(Program.Member member) {
+    return AllowedJdk.objection(member)
+        .or(() -> admitting ? UnportableJdk.objection(member) : Optional.empty());
+  }
+
   private void checkInstruction(
       MethodNode method, AbstractInsnNode instruction, List<String> found) {
     for (Program.Member member : Program.members(instruction)) {
       // A record's or an enum's hashCode is the JDK's, whichever class the call names.
       (member.name().equals("hashCode") ? Optional.of(member) : hierarchy.foreign(member))
           .filter(foreign -> !foreign.name().isEmpty())
-          .flatMap(AllowedJdk::objection)
+          .flatMap(this::objection)
           .ifPresent(found::add);
       if (member.name().equals("declare")
           && !method.name.matches("declare|lambda\\$declare\\$.*")) {
