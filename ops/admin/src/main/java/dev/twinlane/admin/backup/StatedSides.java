@@ -38,6 +38,19 @@ final class StatedSides {
   private static final Pattern SHORT_HEADING =
       Pattern.compile(
           "(is_?|qty_|quantity_|shares_)?short(_?(qty|quantity|shares|position|flag|indicator|sale))?");
+  private static final Pattern SIGN_HEADING =
+      Pattern.compile("((qty|quantity|position|pos|shares)_?)?sign(_?(indicator|ind|flag|code))?");
+
+  private static final Pattern VALUE_HEADING =
+      Pattern.compile(
+          "((market|mkt|position|current|net)_?)?val(ue)?(_\\w+)?|mv|notional|exposure");
+  private static final Pattern NEGATIVE =
+      Pattern.compile("[^\\p{L}\\d]*[-\u2212(]\\D*[\\d., ']*[1-9].*|.*[1-9][\\d.,]*-");
+  private static final Pattern CREDIT_HEADING =
+      Pattern.compile("(dr?|debit)_?(cr?|credit)(_\\w+)?|(cr|credit)_?(dr|debit)(_\\w+)?");
+  private static final Set<String> CREDITS = Set.of("c", "cr", "credit");
+  private static final Set<String> MINUS = Set.of("-", "\u2212", "-1");
+  private static final Set<String> PLUS = Set.of("+", "1", "+1");
   private static final Pattern NOTHING = Pattern.compile("[-0.,]*|n|no|false|n/a");
   private static final Pattern SHORT_CAPTION =
       Pattern.compile(
@@ -54,10 +67,30 @@ final class StatedSides {
   private enum Column {
     READ,
     SIDE,
+    SIGN,
+    VALUE,
+    CREDIT,
+    /** Its heading has no letters, as +/- has none. */
+    NAMELESS,
     /** Beside a quantity, it holds either the side or another number. */
     POSITION,
     SHORTS,
-    OTHER
+    OTHER;
+
+    boolean isUnread() {
+      return this != READ && this != SIDE && this != SIGN && this != SHORTS;
+    }
+
+    /** Returns whether a cell speaks of a short, in a file whose quantities have no signs. */
+    boolean hintsAtShort(String word) {
+      return switch (this) {
+        case SHORTS -> !NOTHING.matcher(word).matches();
+        case VALUE -> NEGATIVE.matcher(word).matches();
+        case CREDIT -> CREDITS.contains(word);
+        case NAMELESS -> MINUS.contains(word);
+        default -> false;
+      };
+    }
   }
 
   private final Set<String> read;
@@ -105,10 +138,10 @@ final class StatedSides {
     }
     for (int i = 0; i < Math.min(columns.size(), row.cells().size()); i++) {
       String word = word(row, i);
-      boolean other = columns.get(i) == Column.OTHER || columns.get(i) == Column.POSITION;
+      boolean other = columns.get(i).isUnread();
       if (side == 0 && other && callsShort(word)) {
         throw new BadInputException(doubt(row, i));
-      } else if (side == 0 && columns.get(i) == Column.SHORTS && !NOTHING.matcher(word).matches()) {
+      } else if (side == 0 && columns.get(i).hintsAtShort(word)) {
         doubtUnlessSigned(row, doubt(row, i));
       } else if (other && side == 0 && SHORT.contains(word)) {
         doubts.computeIfAbsent(i, column -> row.line + ": " + doubt(row, column));
@@ -147,7 +180,10 @@ final class StatedSides {
     int side = bySign;
     for (int i = 0; i < Math.min(columns.size(), row.cells().size()); i++) {
       String word = word(row, i);
-      if (columns.get(i) == Column.SIDE
+      if (columns.get(i) == Column.SIGN) {
+        word = MINUS.contains(word) ? "short" : PLUS.contains(word) ? "long" : word;
+      }
+      if ((columns.get(i) == Column.SIDE || columns.get(i) == Column.SIGN)
           ? !word.isEmpty()
           : (columns.get(i) == Column.POSITION && sign(word) != 0)) {
         if (sign(word) == 0 || sign(word) == -side) {
@@ -167,6 +203,14 @@ final class StatedSides {
       return Column.SIDE;
     } else if (SHORT_HEADING.matcher(heading).matches()) {
       return Column.SHORTS;
+    } else if (SIGN_HEADING.matcher(heading).matches()) {
+      return Column.SIGN;
+    } else if (VALUE_HEADING.matcher(heading).matches()) {
+      return Column.VALUE;
+    } else if (CREDIT_HEADING.matcher(heading).matches()) {
+      return Column.CREDIT;
+    } else if (heading.isEmpty()) {
+      return Column.NAMELESS;
     }
     return heading.equals("position") ? Column.POSITION : Column.OTHER;
   }

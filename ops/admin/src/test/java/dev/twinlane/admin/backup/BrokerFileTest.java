@@ -90,6 +90,22 @@ class BrokerFileTest {
   }
 
   @Test
+  void aSignMayHaveAColumnOfItsOwn() {
+    assertThat(held("Symbol,Sign,Quantity\nA,-,300\nB,+,1\nC,,2"))
+        .containsExactly("A -300", "B 1", "C 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"Dr/Cr:CR", "+/-:-", "Market Value:-30.5", "Mkt Val:($30)", "Value (USD):30-"})
+  void anotherMarkOfAShortIsRefusedUnlessTheFileHasSigns(String column) {
+    String text = "symbol,qty,%s\nA,5,%s".formatted((Object[]) column.split(":"));
+    assertThatThrownBy(() -> read(text)).hasMessageContainingAll("f:2", "may mean a short");
+    assertThat(held(text + "\nB,-1,")).containsExactly("A 5", "B -1");
+    assertThat(held("symbol,qty,value,Dr/Cr,note\nA,5,-,DR,-")).containsExactly("A 5");
+  }
+
+  @Test
   void aSummaryStandsOnlyForItsOwnAccount() {
     assertThat(held("account,level,symbol,qty\nX,Summary,A,100\nY,Lot,A,100"))
         .containsExactly("A 200");
