@@ -1,7 +1,9 @@
 package dev.twinlane.node.worker;
 
+import dev.twinlane.wire.Report;
+import java.util.Objects;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayQueue;
-import org.agrona.collections.LongHashSet;
 
 /**
  * The cancellations that one emitter has proposed and the log node has not yet seen committed.
@@ -12,13 +14,14 @@ import org.agrona.collections.LongHashSet;
  * load.
  */
 final class Cancellations {
-  private final LongHashSet unconfirmed = new LongHashSet();
+  /** The reason of each, by its intent's ID. A repeat must give the same. */
+  private final Long2ObjectHashMap<Report.Unsent> unconfirmed = new Long2ObjectHashMap<>();
 
   /** Pairs of when a cancellation was proposed and its intent's ID, oldest first. */
   private final LongArrayQueue proposals = new LongArrayQueue();
 
-  void onProposed(long id, long nowNs) {
-    unconfirmed.add(id);
+  void onProposed(long id, Report.Unsent reason, long nowNs) {
+    unconfirmed.put(id, reason);
     proposals.addLong(nowNs);
     proposals.addLong(id);
   }
@@ -27,15 +30,23 @@ final class Cancellations {
     unconfirmed.remove(id);
   }
 
-  /** Forgets and returns one that the renewal asked for at {@code askedNs} has overtaken, or 0. */
-  long takeLost(long askedNs) {
+  /**
+   * Returns the next one that the renewal asked for at {@code askedNs} has overtaken, or 0. The
+   * caller must {@link #forget} it.
+   */
+  long nextLost(long askedNs) {
     while (!proposals.isEmpty() && proposals.peekLong() < askedNs) {
       proposals.pollLong();
       long id = proposals.pollLong();
-      if (unconfirmed.remove(id)) {
+      if (unconfirmed.containsKey(id)) {
         return id;
       }
     }
     return 0;
+  }
+
+  /** Forgets a lost one, and returns its reason. */
+  Report.Unsent forget(long id) {
+    return Objects.requireNonNull(unconfirmed.remove(id));
   }
 }

@@ -305,8 +305,8 @@ final class Emitter {
   /** Proposes again each cancellation that was lost on its way to the log. */
   void repeatCancellations() {
     long id;
-    while ((id = cancellations.takeLost(means.lease.askedNs())) != 0) {
-      proposeCancellation(id, Report.Unsent.UNKNOWN);
+    while ((id = cancellations.nextLost(means.lease.askedNs())) != 0) {
+      proposeCancellation(id, cancellations.forget(id));
     }
   }
 
@@ -339,7 +339,7 @@ final class Emitter {
       cancellation.setUnsent(reason);
       cancellation.timeNs = means.venue.arrivalTimeNs(nowNs);
       means.proposer.propose(cancellation, replica.outbox());
-      cancellations.onProposed(id, nowNs);
+      cancellations.onProposed(id, reason, nowNs);
     }
   }
 }

@@ -2,6 +2,8 @@ package dev.twinlane.node.worker;
 
 import static dev.twinlane.wire.Report.Type.ACCEPTED;
 import static dev.twinlane.wire.Report.Type.CANCELLED_UNSENT;
+import static dev.twinlane.wire.Report.Unsent.EXPIRED;
+import static dev.twinlane.wire.Report.Unsent.REFUSED_AS_LATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.fakes.World;
@@ -146,6 +148,21 @@ class EmitterTest {
     rig.cancelled.clear();
     rig.runMs(200);
     assertThat(rig.cancelled).isEmpty();
+  }
+
+  @Test
+  void repeatedCancellationGivesTheReasonOfTheLostOne() {
+    long epoch = start();
+    long refused = fresh();
+    rig.answer(new VenueMessage.TooLate(0, epoch, refused));
+    long expired = stale();
+    rig.cancelled.clear();
+    rig.cancelledFor.clear();
+    rig.runMs(200);
+    assertThat(rig.cancelled).as("repeated").containsOnly(refused, expired);
+    assertThat(rig.cancelledFor)
+        .isEqualTo(
+            rig.cancelled.stream().map(id -> id == refused ? REFUSED_AS_LATE : EXPIRED).toList());
   }
 
   @Test

@@ -82,6 +82,9 @@ final class WorkerRig {
   /** The cancellations that the worker proposed, by ID. */
   final List<Long> cancelled = new ArrayList<>();
 
+  /** The reason that each of those gave. */
+  final List<Report.Unsent> cancelledFor = new ArrayList<>();
+
   /** The linked intents that those cancellations carried. */
   final List<Long> cancelledLegs = new ArrayList<>();
 
@@ -389,6 +392,7 @@ final class WorkerRig {
         Report report = new Report();
         report.read(buffer, offset, length);
         cancelled.add(report.order.id);
+        cancelledFor.add(report.unsent());
         for (int leg = 0; leg < report.legs(length); leg++) {
           report.order.read(buffer, offset + Report.legAt(leg));
           cancelledLegs.add(report.order.id);
