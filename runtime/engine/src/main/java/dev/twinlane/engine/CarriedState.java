@@ -9,6 +9,7 @@ import dev.twinlane.engine.orders.SignalTally;
 import dev.twinlane.engine.orders.Splitter;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -61,7 +62,7 @@ public final class CarriedState {
   private final long groupsAt;
   private final long splitsAt;
   private final long accountsAt;
-  private final List<Region> accounts;
+  private final List<Region> accounts = new ArrayList<>();
   private final long lateFieldsAt;
   private final long stateAt;
 
@@ -74,13 +75,15 @@ public final class CarriedState {
     long splitWords = Splitter.words(replica.deployment());
     accountsAt = splitsAt + (ledger.fields.follows(Rule.SPLITS_CONVERT_ALL) ? splitWords : 0);
     boolean keepsAccounts = ledger.fields.follows(Rule.ACCOUNTS_KEPT);
-    accounts =
-        ledger.fields.follows(Rule.ONE_START_OF_DAY)
-            ? List.of(
-                ledger.accounts.heldWords(),
-                ledger.accounts.unroundedWords(),
-                ledger.lastSetting.rows)
-            : keepsAccounts ? List.of(ledger.accounts.heldWords()) : List.of();
+    if (keepsAccounts) {
+      accounts.add(ledger.accounts.heldWords());
+    }
+    if (ledger.fields.follows(Rule.ONE_START_OF_DAY)) {
+      accounts.addAll(List.of(ledger.accounts.unroundedWords(), ledger.lastSetting.rows));
+    }
+    if (ledger.fields.follows(Rule.FILLS_KEEP_THEIR_ACCOUNT)) {
+      accounts.addAll(ledger.accounts.portableCodes());
+    }
     lateFieldsAt = accountsAt + accounts.stream().mapToLong(Region::length).sum();
     stateAt = lateFieldsAt + (keepsAccounts ? LATE_FIELDS.size() : 0);
   }
@@ -103,6 +106,8 @@ public final class CarriedState {
       return "it has orders that are open or unanswered";
     } else if (ledger.manual.isFlattening()) {
       return "it is being flattened";
+    } else if (ledger.positions.early.hasAny()) {
+      return "it has traded in the opening auction of a day that has yet to open";
     }
     return ledger.missed.isEmpty() ? "" : "it has yet to hear of reports that it missed";
   }

@@ -324,7 +324,9 @@ final class LaneEvents {
     if (fields.raise(Field.DAY, Sequences.day(session.feedSequence()))) {
       ledger.beginDay();
     }
-    if (!session.open() && fields.get(Field.MARKET_OPEN) != 0) {
+    if (session.open()) {
+      ledger.positions.early.clear();
+    } else if (fields.get(Field.MARKET_OPEN) != 0) {
       noteClose();
     }
     fields.set(Field.MARKET_OPEN, session.open() ? 1 : 0);

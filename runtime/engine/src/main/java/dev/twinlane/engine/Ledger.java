@@ -4,6 +4,7 @@ import dev.twinlane.engine.former.GuessedGroups;
 import dev.twinlane.engine.orders.Accounts;
 import dev.twinlane.engine.orders.DenialCauses;
 import dev.twinlane.engine.orders.DenialTally;
+import dev.twinlane.engine.orders.EarlyDays;
 import dev.twinlane.engine.orders.ExactBooks;
 import dev.twinlane.engine.orders.GroupTable;
 import dev.twinlane.engine.orders.Groups;
@@ -26,6 +27,8 @@ import dev.twinlane.state.Memory;
 import dev.twinlane.wire.AuditEntry;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.Order;
+import dev.twinlane.wire.OrderIds;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -83,6 +86,7 @@ public final class Ledger {
   private long headAt;
   private long tailAt;
   private long dayAt;
+  private long fillsAt;
 
   Ledger(Deployment deployment, SubscribedSymbols subscription, Memory memory) {
     Deployment.Limits limits = deployment.limits();
@@ -94,7 +98,8 @@ public final class Ledger {
     timers = new Timers(take(Timers.WORDS));
     int symbols = deployment.symbols().length;
     // These lie behind the accounts, but the books need them first.
-    long end = tailOffset(deployment) + tailBytes(deployment) - dayWords(symbols) * Long.BYTES;
+    fillsAt = tailOffset(deployment) + tailBytes(deployment) - fillWords(symbols) * Long.BYTES;
+    long end = fillsAt - dayWords(symbols) * Long.BYTES;
     Region marks = regionBefore(end, symbols);
     Region corrections =
         regionBefore(end - marks.length() * Long.BYTES, Positions.correctionWords(symbols));
@@ -105,8 +110,10 @@ public final class Ledger {
     Region priceTimes = takeFromTail(symbols);
     missed = new MissedReports(takeFromTail(MissedReports.words(limits)), subscription.values);
     recentFills = new RecentFills(takeFromTail(RecentFills.words(limits.openOrders())));
+    EarlyDays early = new EarlyDays(takeForFills(EarlyDays.words(symbols)));
     positions =
-        new Positions(take(Positions.words(symbols)), positionsTail, corrections, exact, fields);
+        new Positions(
+            take(Positions.words(symbols)), positionsTail, corrections, exact, early, fields);
     formerGroups = new GuessedGroups(legs, positions, symbols, fields);
     prices = new MarketPrices(take(symbols), quotes, priceTimes, marks, positions, fields);
     symbolRows = new SymbolRows(prices, subscription.symbolCount());
@@ -135,7 +142,8 @@ public final class Ledger {
     hours = new SessionHours(takeFromTail(SessionHours.WORDS));
     splits = new Splitter(this, deployment, this::takeFromTail);
     dayAt = end;
-    accounts = new Accounts(this, symbols, this::takeFromTail, this::takeFromEnd);
+    accounts =
+        new Accounts(this, symbols, this::takeFromTail, this::takeFromEnd, this::takeForFills);
     lastSetting = new LastSetting(takeFromEnd(LastSetting.words(symbols)), fields, subscription);
     denialCauses = new DenialCauses(takeFromEnd(DenialCauses.WORDS));
     usageReporter = new UsageReporter(this);
@@ -180,7 +188,13 @@ public final class Ledger {
             + SignalTally.COUNT_WORDS
             + SignalTally.RUN_WORDS
             + ManualBooks.words(symbols, deployment.limits().openOrders())
-            + dayWords(symbols));
+            + dayWords(symbols)
+            + fillWords(symbols));
+  }
+
+  /** Returns what version 6 of the rules adds behind that of version 5. */
+  private static long fillWords(int symbols) {
+    return EarlyDays.words(symbols) + Accounts.codeWords(symbols);
   }
 
   /** Returns what version 5 of the rules adds to the end of the tail. */
@@ -320,8 +334,9 @@ public final class Ledger {
       prices.ageQuotes();
     }
     for (int symbol = 0; symbol < subscription.symbolCount(); symbol++) {
-      positions.beginDay(symbol, prices.last(symbol));
-      accounts.foldFills(symbol);
+      if (!positions.early.has(symbol)) {
+        beginDay(symbol);
+      }
       if (!subscription.isSubscribed(symbol)) {
         leavePriceBehind(symbol);
       }
@@ -330,9 +345,31 @@ public final class Ledger {
     fields.set(ReplicaFields.Field.DAYS_FILLS_UNKNOWN, 0);
   }
 
+  private void beginDay(int symbol) {
+    positions.beginDay(symbol, prices.last(symbol));
+    accounts.foldFills(symbol);
+  }
+
+  /** Comes before a trade is booked, and begins its symbol's day if it is of the coming one. */
+  public void enterDayOf(Order order, int symbol) {
+    if (!isInItsDay(symbol)
+        && fields.follows(Rule.AUCTION_BEGINS_THE_DAY)
+        && order.isForOpenAfter(
+            OrderIds.position(fields.get(ReplicaFields.Field.CLOSED_BELOW_ID)))) {
+      long closedDaysPnl = positions.dayPnl(symbol, prices.last(symbol));
+      beginDay(symbol);
+      positions.early.add(symbol, closedDaysPnl);
+    }
+  }
+
+  /** Returns whether a symbol's books are those of a day that has yet to close. */
+  boolean isInItsDay(int symbol) {
+    return fields.get(ReplicaFields.Field.MARKET_OPEN) != 0 || positions.early.has(symbol);
+  }
+
   /**
    * Makes these the positions with which the day began, and the others as the action says. While
-   * the market is closed they are for the day to come, which has no fills yet.
+   * the market is closed they are for the day to come, whose only fills are those of its auction.
    */
   void setStartOfDay(List<Deployment.Carried> typed, Entry.Change.Action action, long nowNs) {
     boolean alone = action.setsOnlyNamedPositions();
@@ -351,7 +388,7 @@ public final class Ledger {
       }
       Deployment.Carried held = byId.getOrDefault(id, new Deployment.Carried(id, 0, 0));
       lastSetting.note(held, nowNs);
-      if (!open) {
+      if (!isInItsDay(symbol)) {
         positions.foldFills(symbol, prices.last(symbol));
         accounts.foldFills(symbol);
       }
@@ -369,6 +406,10 @@ public final class Ledger {
         }
       } else if (began != 0 && held.quantity() == 0) {
         accounts.forgetStartOfDay(symbol);
+      } else if (held.quantity() == 0
+          && byId.containsKey(id)
+          && fields.follows(Rule.ZERO_DOUBTS_OFFSETS)) {
+        accounts.doubtStartOfDay(symbol);
       }
       added[symbol] = positions.held(symbol) - before;
       if (added[symbol] != 0 || !fields.follows(Rule.SPLITS_CONVERT_ALL)) {
@@ -442,6 +483,11 @@ public final class Ledger {
   private Region takeFromEnd(long words) {
     dayAt += words * Long.BYTES;
     return regionBefore(dayAt, words);
+  }
+
+  private Region takeForFills(long words) {
+    fillsAt += words * Long.BYTES;
+    return regionBefore(fillsAt, words);
   }
 
   private Region regionBefore(long end, long words) {

@@ -203,6 +203,7 @@ public final class Replayer {
     report.read(buffer, Records.body(record), Records.bodyLength(buffer, record));
     Replica replica = awaiting(report.order.strategy);
     if (replica != null) {
+      report.readAccounts(buffer, Records.body(record), Records.bodyLength(buffer, record));
       replica.bookkeeper().report(report);
     }
   }

@@ -139,6 +139,12 @@ public enum Rule {
   REBOOKINGS_LOGGED(5),
   /** The counts of denials by cause are part of the state. */
   DENIAL_CAUSES_KEPT(5),
+  /** A fill in the opening auction begins its symbol's day, also before the market's open. */
+  AUCTION_BEGINS_THE_DAY(6),
+  /** Each fill is booked to the account that its order was sent with. */
+  FILLS_KEEP_THEIR_ACCOUNT(6),
+  /** Setting 0 for a position whose accounts offset each other puts those in doubt. */
+  ZERO_DOUBTS_OFFSETS(6),
   ;
 
   private final int since;

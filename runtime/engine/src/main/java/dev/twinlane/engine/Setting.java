@@ -111,7 +111,7 @@ final class Setting {
     Positions positions = books.positions;
     int symbol = books.subscription.symbol(figures.symbol());
     Pricing pricing = books.subscription.instrument(symbol).pricing();
-    boolean open = books.fields.get(ReplicaFields.Field.MARKET_OPEN) != 0;
+    boolean open = books.isInItsDay(symbol);
     double shares = (double) (open ? positions.startShares(symbol) : positions.held(symbol));
     double cost = (double) (open ? positions.startCost(symbol) : positions.cost(symbol));
     double mark = (double) (open ? positions.markAtOpen(symbol) : books.prices.last(symbol));

@@ -45,6 +45,10 @@ class AccountsOverDaysTest {
   private long[] atClose = broker;
   private Lineage lineage = Lineage.NONE;
   private int day = 1;
+  private long flattens;
+
+  /** A zero may mean that the broker has evened the accounts, so a flatten may ask for them. */
+  private boolean statedZero;
 
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("twinlane.seeds", 300));
@@ -105,7 +109,9 @@ class AccountsOverDaysTest {
   /** A job states the position with which the day began, rightly. */
   private void setAsItIs() {
     repeats.clear();
-    set(Action.CORRECT_POSITIONS, ID, rig.replica.ledger().positions.startShares(1));
+    long began = rig.replica.ledger().positions.startShares(1);
+    statedZero |= began == 0;
+    set(Action.CORRECT_POSITIONS, ID, began);
   }
 
   private void setAnother() {
@@ -147,9 +153,21 @@ class AccountsOverDaysTest {
     rig.priceSecond(PRICE);
     boolean agrees = rig.replica.holding(1).quantity() == sum();
     assertThat(Math.abs(rig.replica.holding(1).quantity() - sum())).as("%s", story).isLessThan(2);
-    var request = new ManualEntry.Request(Rig.STRATEGY, "kim", "why", rig.replica.timeNs(), 1, 0);
+    flatten(List.of());
+    if (statedZero && agrees && fate() == Fate.ACCOUNT_UNKNOWN) {
+      flatten(List.of(new ManualEntry.Held(0, ID, 1, broker[1])));
+    }
+    assertThat(fate()).as("%s", story).isEqualTo(agrees ? Fate.FLAT : Fate.ACCOUNT_UNKNOWN);
+    if (agrees) {
+      assertThat(broker).as("%s", story).containsOnly(0);
+    }
+  }
+
+  private void flatten(List<ManualEntry.Held> stated) {
+    var request =
+        new ManualEntry.Request(Rig.STRATEGY, "kim", "why", rig.replica.timeNs(), ++flattens, 0);
     var accounts = List.of(new ManualEntry.Account(0, 1, 1), new ManualEntry.Account(0, 2, 1));
-    log(new ManualEntry.Flatten(request, 30, 500, accounts, List.of()));
+    log(new ManualEntry.Flatten(request, 30, 500, accounts, stated));
     while (fate() == Fate.CLOSING) {
       for (Order order : rig.outbox()) {
         assertThat(-order.side.sign() * broker[ACCOUNT_OF[order.profile]])
@@ -159,14 +177,10 @@ class AccountsOverDaysTest {
       }
       rig.clock(rig.replica.timeNs() + 60_000_000);
     }
-    assertThat(fate()).as("%s", story).isEqualTo(agrees ? Fate.FLAT : Fate.ACCOUNT_UNKNOWN);
-    if (agrees) {
-      assertThat(broker).as("%s", story).containsOnly(0);
-    }
   }
 
   private Fate fate() {
-    return rig.replica.ledger().manual.result(1).orElseThrow().verdict().fate();
+    return rig.replica.ledger().manual.result(flattens).orElseThrow().verdict().fate();
   }
 
   private long sum() {

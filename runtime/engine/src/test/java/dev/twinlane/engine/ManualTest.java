@@ -274,7 +274,7 @@ class ManualTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"70, false", "70, true", "20, false", "20, true"})
+  @CsvSource({"70, false", "70, true", "20, false"})
   void aSettingThatLeavesASumOfZeroAsItIsLeavesItsAccounts(int named, boolean ofYesterday) {
     trade(Side.BUY, 100, 1);
     trade(Side.SELL, 100, 0);
@@ -285,6 +285,19 @@ class ManualTest {
     set(Entry.Change.Action.SET_POSITIONS, named, 0, PRICE);
 
     assertThat(flattenAccounts()).containsExactly("BUY 100 under 0", "SELL 100 under 1");
+  }
+
+  @Test
+  void aZeroForAccountsThatOffsetEachOtherHasTheOperatorSayWhetherTheyStillDo() {
+    trade(Side.BUY, 100, 1);
+    trade(Side.SELL, 100, 0);
+    nextDay();
+
+    set(Entry.Change.Action.SET_POSITIONS, 20, 0, PRICE);
+
+    assertThat(flattenAccounts(Fate.ACCOUNT_UNKNOWN)).isEmpty();
+    assertThat(flattenAccounts(Fate.FLAT, new Held(0, 20, 1, 100)))
+        .containsExactly("BUY 100 under 0", "SELL 100 under 1");
   }
 
   @Test

@@ -285,7 +285,7 @@ class ReplayTest {
   @Test
   void smallLimitsTakeLittleMemory() {
     Deployment deployment = TestLog.deployment(0, LIMITS, 1, 2, 3);
-    assertThat(Replica.memoryBytes(deployment) - deployment.stateBytes()).isLessThan(24_750);
+    assertThat(Replica.memoryBytes(deployment) - deployment.stateBytes()).isLessThan(26_100);
   }
 
   @Test

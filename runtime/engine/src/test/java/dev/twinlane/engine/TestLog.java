@@ -28,6 +28,7 @@ final class TestLog {
   final List<byte[]> records = new ArrayList<>();
   long position = 1;
   Reason reason = Reason.NONE;
+  Report.Details details = Report.Details.NONE;
   long timeNs = 1_000;
 
   private final ExpandableArrayBuffer buffer = new ExpandableArrayBuffer(4096);
@@ -97,8 +98,8 @@ final class TestLog {
     report.fillPrice = order.price;
     report.leavesQuantity = leaves;
     report.order.copyFrom(order);
-    report.write(buffer, Records.body(0));
-    return append(Report.BYTES, 1);
+    report.details = details;
+    return append(report.write(buffer, Records.body(0)), 1);
   }
 
   private DirectBuffer append(int bodyLength, int positions) {

@@ -61,6 +61,22 @@ public final class DayIndex {
   }
 
   /**
+   * Returns the trading day of something that happens to an order, or null before the first. A
+   * venue may hold its opening auction a little before the day's open.
+   */
+  public @Nullable Integer dayOfEvent(Order order, long timeNs) {
+    Integer byTime = dayAt(timeNs);
+    Integer own = order.auction == Order.Auction.OPEN ? dayOf(order) : null;
+    return own != null && (byTime == null || own > byTime) ? own : byTime;
+  }
+
+  /** Returns when the last day before {@code day} closed, or {@code Long.MAX_VALUE}. */
+  public long closeBeforeNs(int day) {
+    Entry.Session last = sessions.get(eveOf(day));
+    return last == null || last.open() ? Long.MAX_VALUE : last.timeNs();
+  }
+
+  /**
    * A cancel or a replace does not name its order's auction. One of an order from the same night
    * goes with the nearer of the close and the open, once that is known.
    */

@@ -121,6 +121,7 @@ public sealed interface ManualEntry extends Entry, Entry.Addressed {
    * @param slippageBps how far from each symbol's price at its start it may trade
    * @param accounts the profiles that do not trade in the usual account
    * @param held where the positions lie whose accounts are in doubt
+   * @param codes the accounts that its profiles trade in now
    */
   @Tag(109)
   @Handling(from = OPERATOR, replicas = ONE, laneState = true, audited = true)
@@ -129,8 +130,14 @@ public sealed interface ManualEntry extends Entry, Entry.Addressed {
       int seconds,
       int slippageBps,
       @Since(6) List<Account> accounts,
-      @Since(6) List<Held> held)
+      @Since(6) List<Held> held,
+      @Since(9) List<AccountCode> codes)
       implements ManualEntry {
+    public Flatten(
+        Request request, int seconds, int slippageBps, List<Account> accounts, List<Held> held) {
+      this(request, seconds, slippageBps, accounts, held, List.of());
+    }
+
     public Flatten(Request request, int seconds, int slippageBps) {
       this(request, seconds, slippageBps, List.of(), List.of());
     }
@@ -150,6 +157,7 @@ public sealed interface ManualEntry extends Entry, Entry.Addressed {
           "the slippage must be from 0 to " + MAX_SLIPPAGE_BPS + " basis points");
       accounts.forEach(Account::check);
       held.forEach(Held::check);
+      AccountCode.check(codes);
       require(
           held.stream()
               .filter(one -> !one.isRest())

@@ -216,6 +216,14 @@ public final class Order {
     setWords(buffer.getLong(offset + 8), buffer.getLong(offset + 52));
   }
 
+  /**
+   * Returns whether it is an order for the opening auction that follows the close at a position of
+   * its lane. It belongs to the day after that close, and so do its fills, whenever they come.
+   */
+  public boolean isForOpenAfter(long closePosition) {
+    return auction == Auction.OPEN && OrderIds.position(rootId) >= closePosition;
+  }
+
   public void copyFrom(Order other) {
     id = other.id;
     rootId = other.rootId;

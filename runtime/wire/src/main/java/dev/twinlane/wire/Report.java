@@ -177,6 +177,14 @@ public final class Report {
   /** Only {@link #readWithDetails} fills it in, since that makes garbage. */
   public Details details = Details.NONE;
 
+  /**
+   * The {@link AccountCode} of the order as it was sent. Only {@link #readAccounts} fills it in.
+   */
+  public int sentAccount;
+
+  /** Likewise, that of the account which the venue names. */
+  public int echoedAccount;
+
   /** Reads just the sequence number of an encoded report. */
   public static long sequence(DirectBuffer buffer, int offset) {
     return buffer.getLong(offset + 2);
@@ -230,7 +238,9 @@ public final class Report {
 
   public static Report fromBytes(byte[] bytes) {
     Report report = new Report();
-    report.readWithDetails(new UnsafeBuffer(bytes), 0, bytes.length);
+    DirectBuffer buffer = new UnsafeBuffer(bytes);
+    report.readWithDetails(buffer, 0, bytes.length);
+    report.readAccounts(buffer, 0, bytes.length);
     return report;
   }
 
@@ -245,6 +255,13 @@ public final class Report {
     if (length > legAt(legs(length))) {
       details = Details.CODEC.decode(buffer, offset + BYTES, length - BYTES);
     }
+  }
+
+  /** Follows a {@link #read} of the same bytes. */
+  public void readAccounts(DirectBuffer buffer, int offset, int length) {
+    boolean answersNew = order.kind == Order.Kind.NEW && type == Type.ACCEPTED;
+    sentAccount = answersNew || type == Type.FILL ? AccountCode.sentIn(buffer, offset, length) : 0;
+    echoedAccount = type.isTrade() ? AccountCode.echoedIn(buffer, offset, length) : 0;
   }
 
   public void read(DirectBuffer buffer, int offset, int length) {

@@ -56,6 +56,14 @@ public final class Adjustment {
   }
 
   /**
+   * Returns the time by which exports and streams select an entry: that of its logging, so that no
+   * poller misses it. The log's clock can be a little behind a replica's.
+   */
+  static long selectedAtNs(Rebooked entry, long logTimeNs) {
+    return Math.max(entry.timeNs(), logTimeNs);
+  }
+
+  /**
    * A deployment's positions are booked a few entries after it. An open or a trade has no operator.
    */
   private @Nullable String changer(StrategyHistory history) {

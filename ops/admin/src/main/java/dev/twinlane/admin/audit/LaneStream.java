@@ -28,6 +28,7 @@ final class LaneStream {
   private static final long LOOK_AGAIN_NS = 50_000_000;
 
   private static final int[] ALL_STRATEGIES = {};
+  private static final int REBOOKED_TAG = Entry.CODEC.tagOf(AuditEntry.Rebooked.class);
 
   private final LiveLane live;
   private final IntPredicate led;
@@ -111,15 +112,33 @@ final class LaneStream {
   boolean step(Selection.Rows rows, long nowNs) throws IOException {
     long next = Math.min(indexedTo, place.position);
     TrailMessage.Tail tail = live.from(next);
-    if (tail != null) {
+    if (tail != null && !needsLogTimes(tail)) {
       take(tail, rows);
       return true;
-    } else if (next >= live.window().first() || nowNs - lookAtNs < 0) {
+    } else if ((tail == null && next >= live.window().first()) || nowNs - lookAtNs < 0) {
       return false;
     }
     boolean moved = indexedTo <= place.position ? readEntries() : readReports(rows);
     lookAtNs = moved ? nowNs : nowNs + LOOK_AGAIN_NS;
     return moved;
+  }
+
+  /**
+   * An adjustment is selected by when it was logged, as in an export. Only the files have that
+   * time, which matters if it was booked before the time that is wanted.
+   */
+  private boolean needsLogTimes(TrailMessage.Tail tail) {
+    DirectBuffer records = new UnsafeBuffer(tail.records());
+    for (int at = 0;
+        wantsAdjustments && at < records.capacity();
+        at += Records.length(records, at)) {
+      if (Records.tag(records, at) == REBOOKED_TAG
+          && Records.position(records, at) >= Math.max(indexedTo, place.position)
+          && ((AuditEntry.Rebooked) Records.entry(records, at)).timeNs() < wanted.fromNs()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void take(TrailMessage.Tail tail, Selection.Rows rows) throws IOException {
@@ -198,7 +217,8 @@ final class LaneStream {
     if (wantsAdjustments
         && entry instanceof AuditEntry.Rebooked rebooked
         && repeats.admits(rebooked)
-        && position >= place.position) {
+        && position >= place.position
+        && Adjustment.selectedAtNs(rebooked, timeNs) >= wanted.fromNs()) {
       rebookings.put(position, rebooked);
     }
     if (entry instanceof Entry.Deploy deploy && position < firstDeployedAt) {
@@ -211,7 +231,7 @@ final class LaneStream {
     while (!rebookings.isEmpty() && rebookings.firstKey() < end) {
       long position = rebookings.firstKey();
       AuditEntry.Rebooked entry = rebookings.pollFirstEntry().getValue();
-      if (entry.timeNs() >= wanted.fromNs() && isChosen(entry.strategy())) {
+      if (isChosen(entry.strategy())) {
         List<Adjustment> all = Adjustment.in(entry, index);
         for (int row = position == place.position ? place.rows : 0; row < all.size(); row++) {
           moveTo(position, row + 1);

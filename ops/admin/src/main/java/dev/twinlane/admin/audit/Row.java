@@ -59,7 +59,7 @@ public final class Row {
 
   /** Returns the trading day of its order, in whose shares it counts, or 0. */
   public int orderDay() {
-    return Objects.requireNonNullElse(index.dayIndex.dayAt(causeNs()), 0);
+    return Objects.requireNonNullElse(index.dayIndex.dayOf(report.order), 0);
   }
 
   /** Returns whether adjustments make up for all that splits do to its shares. */
@@ -70,6 +70,12 @@ public final class Row {
   /** An order from before the first open counts to the first day. */
   boolean isOfAnOrderOf(int day) {
     return Objects.requireNonNullElse(index.dayIndex.dayOf(report.order), 1) == day;
+  }
+
+  /** Returns whether the export of a day has this trade, which goes by when it was booked. */
+  boolean isBookedOn(int day) {
+    return Objects.requireNonNullElse(index.dayIndex.dayOfEvent(report.order, report.timeNs), 1)
+        == day;
   }
 
   public long intent() {
@@ -223,7 +229,8 @@ public final class Row {
 
   /** Whatever the venue's clock says, nothing happens to an order before its own day. */
   private @Nullable Integer dayOfEvent(long eventNs) {
-    return index.dayIndex.dayAt(Math.min(report.timeNs, Math.max(eventNs, causeNs())));
+    long timeNs = Math.min(report.timeNs, Math.max(eventNs, causeNs()));
+    return index.dayIndex.dayOfEvent(report.order, timeNs);
   }
 
   private Pricing pricing() {

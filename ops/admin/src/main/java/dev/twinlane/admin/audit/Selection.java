@@ -170,7 +170,6 @@ public final class Selection {
     requireWhole();
   }
 
-  /** They are selected by when they were logged, so that no daily export or poller misses one. */
   private void writeAdjustments(CsvWriter csv) throws IOException {
     for (LaneReader lane : chosen()) {
       Trail.Query times = query(lane, List.of(), false);
@@ -181,8 +180,8 @@ public final class Selection {
           (timeNs, buffer, record) -> {
             if (Records.entry(buffer, record) instanceof AuditEntry.Rebooked entry
                 && repeats.admits(entry)
-                && timeNs >= times.fromNs()
-                && timeNs < endNs
+                && Adjustment.selectedAtNs(entry, timeNs) >= times.fromNs()
+                && Adjustment.selectedAtNs(entry, timeNs) < endNs
                 && (filter.strategies().isEmpty()
                     || Arrays.binarySearch(times.strategies(), entry.strategy()) >= 0)) {
               for (Adjustment row : Adjustment.in(entry, lane.index)) {
@@ -203,13 +202,33 @@ public final class Selection {
   public void readUntil(Rows rows, IntPredicate enough) throws IOException {
     for (LaneReader lane : chosen()) {
       Steps steps = (from, tallied) -> !enough.test(lane.lane);
-      if (filter.tradingDay() == 0 || filter.table() == Table.FILLS) {
+      if (filter.tradingDay() == 0) {
         lane.read(query(lane, filter.types(), false), visitor(lane, rows), steps);
+      } else if (filter.table() == Table.FILLS) {
+        readFillsOfDay(lane, rows, steps);
       } else {
         readOrdersOfDay(lane, rows, steps);
       }
     }
     requireWhole();
+  }
+
+  /** Those of its opening auction may come at any time after the last close. */
+  private void readFillsOfDay(LaneReader lane, Rows rows, Steps steps) throws IOException {
+    int day = filter.tradingDay();
+    Trail.Query open = query(lane, filter.types(), false);
+    long fromNs =
+        Math.max(filter.fromNs(), Math.min(open.fromNs(), lane.index.dayIndex.closeBeforeNs(day)));
+    lane.read(
+        new Trail.Query(1, open.strategies(), fromNs, open.toNs(), open.types(), false),
+        visitor(
+            lane,
+            row -> {
+              if (row.isBookedOn(day)) {
+                rows.take(row);
+              }
+            }),
+        steps);
   }
 
   /** Up to the day's eve, the times of the causes let the log nodes pass over nearly all. */

@@ -1,9 +1,12 @@
 package dev.twinlane.admin.client;
 
+import dev.twinlane.adapter.FixField;
 import dev.twinlane.api.Ticket;
 import dev.twinlane.engine.orders.Accounts;
 import dev.twinlane.gateway.OrderSettings;
+import dev.twinlane.gateway.fix.Tags;
 import dev.twinlane.server.ClusterConfig;
+import dev.twinlane.wire.AccountCode;
 import dev.twinlane.wire.ManualEntry;
 import dev.twinlane.wire.VenueSymbols;
 import java.util.Comparator;
@@ -25,18 +28,40 @@ public record OwnAccounts(int venue, OrderSettings settings, String strategy) {
 
   /** Returns the symbols that are zero in all, but not known to be in each account. */
   public List<Integer> offsetAmong(List<Accounts.Part> parts) {
-    if (names().count() == 1) {
+    if (names().count() == 1 && parts.stream().map(Accounts.Part::account).distinct().count() < 2) {
       return List.of();
     }
-    Map<Integer, Map<String, Long>> sums = new TreeMap<>();
+    Map<Integer, Map<Integer, Long>> sums = new TreeMap<>();
     for (Accounts.Part part : parts) {
       if (VenueSymbols.venueOf(part.symbolId()) == venue) {
         sums.computeIfAbsent(part.symbolId(), any -> new TreeMap<>())
-            .merge(account(part.profile()), part.shares(), Long::sum);
+            .merge(codeOf(part), part.shares(), Long::sum);
       }
     }
     sums.values().removeIf(accounts -> accounts.values().stream().allMatch(shares -> shares == 0));
     return List.copyOf(sums.keySet());
+  }
+
+  private int codeOf(Accounts.Part part) {
+    return part.account() != AccountCode.UNKNOWN
+        ? part.account()
+        : AccountCode.of(account(part.profile()));
+  }
+
+  /**
+   * Returns each account with the profile under which it is closed. A dialect of the firm's own may
+   * write accounts in another way, so it gives none.
+   */
+  public List<AccountCode> codes() {
+    List<AccountCode> all =
+        Stream.concat(Stream.of(0), list().stream().map(ManualEntry.Account::closedUnder))
+            .distinct()
+            .map(profile -> new AccountCode(venue, profile, AccountCode.of(account(profile))))
+            .toList();
+    boolean readable =
+        settings.dialect().equals(OrderSettings.STANDARD.dialect())
+            && all.stream().allMatch(one -> one.code() != AccountCode.UNKNOWN);
+    return readable ? all : List.of();
   }
 
   /** Each is closed under its account's profile with the fewest tags, since those may route it. */
@@ -69,8 +94,13 @@ public record OwnAccounts(int venue, OrderSettings settings, String strategy) {
   }
 
   private String account(int number) {
-    return settings.profilesOf(strategy, number).stream()
-        .map(OrderSettings.Profile::account)
+    List<OrderSettings.Profile> profiles = settings.profilesOf(strategy, number);
+    return Stream.concat(
+            profiles.stream().map(OrderSettings.Profile::account),
+            profiles.stream()
+                .flatMap(one -> one.tags().stream())
+                .filter(field -> field.tag() == Tags.ACCOUNT)
+                .map(FixField::value))
         .reduce("", (earlier, later) -> later.isEmpty() ? earlier : later);
   }
 

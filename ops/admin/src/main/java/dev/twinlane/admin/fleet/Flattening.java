@@ -2,6 +2,7 @@ package dev.twinlane.admin.fleet;
 
 import dev.twinlane.admin.client.OwnAccounts;
 import dev.twinlane.admin.client.Parallel;
+import dev.twinlane.admin.client.Releases;
 import dev.twinlane.admin.client.StrategyClient;
 import dev.twinlane.admin.health.Health.StrategyHealth;
 import dev.twinlane.engine.orders.ManualResult;
@@ -12,6 +13,7 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.BooksMessage;
 import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.node.lane.state.GroupStake;
+import dev.twinlane.wire.AccountCode;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.ManualEntry;
 import java.io.IOException;
@@ -120,10 +122,12 @@ public final class Flattening {
   /** Returns whether their lane answered. */
   private boolean log(List<StrategyHealth> some, int slippageBps) {
     try {
+      int version = Releases.versionOf(roster.operator, some.get(0).lane(), roster.timeout);
       List<Entry> entries = new ArrayList<>();
       for (StrategyHealth one : some) {
         entries.add(
-            withAccounts(one, (ManualEntry.Flatten) control.entry(one, terms(slippageBps))));
+            withAccounts(
+                one, (ManualEntry.Flatten) control.entry(one, terms(slippageBps)), version));
       }
       roster.operator.command(some.get(0).lane(), entries, roster.timeout);
     } catch (BadInputException refused) {
@@ -139,17 +143,20 @@ public final class Flattening {
   }
 
   /** The accounts are no part of the terms, so a repeat counts once although they have changed. */
-  private ManualEntry withAccounts(StrategyHealth one, ManualEntry.Flatten order) {
+  private ManualEntry withAccounts(StrategyHealth one, ManualEntry.Flatten order, int version) {
     List<ManualEntry.Account> accounts =
         accountsOf(one).stream().flatMap(at -> at.list().stream()).toList();
-    return accounts.isEmpty()
+    List<AccountCode> codes = accountsOf(one).stream().flatMap(at -> at.codes().stream()).toList();
+    boolean keepsCodes = version >= AccountCode.SINCE;
+    return accounts.isEmpty() && !keepsCodes
         ? order
         : new ManualEntry.Flatten(
             order.request(),
             order.seconds(),
             order.slippageBps(),
             accounts,
-            held.getOrDefault(one.number(), List.of()));
+            held.getOrDefault(one.number(), List.of()),
+            keepsCodes && codes.size() <= AccountCode.MOST_A_STRATEGY ? codes : List.of());
   }
 
   private List<ManualEntry.Held> stated(StrategyHealth one, List<String> accounts) {

@@ -82,7 +82,8 @@ final class ManualText {
     if (result.left().stream().anyMatch(left -> left.why().fate() == Fate.ACCOUNT_UNKNOWN)) {
       lines.add(
           "  Look at the broker's statement, and flatten again with --account NAME if one account"
-              + " holds all that is left, or with --account SYMBOL=SHARES@NAME for each part.");
+              + " holds all that is left, or with --account SYMBOL=SHARES@NAME for each part."
+              + " To close shares in a former account, give that a profile in the settings first.");
     }
     if (result.openOrders() > 0) {
       lines.add("  It has " + result.openOrders() + " open orders, which can still fill.");
@@ -115,7 +116,8 @@ final class ManualText {
       case TIME_UP -> "the time is up";
       case RESUMED -> "it was resumed meanwhile";
       case SUPERSEDED -> "a later flatten has taken over";
-      case ACCOUNT_UNKNOWN -> "no fill says in which account some shares lie";
+      case ACCOUNT_UNKNOWN ->
+          "no fill says in which account some shares lie, among those that it has now";
       case PRICE_OLD -> "its last price is old, and the market did not take it there";
       case PRICE_TOO_FAR -> "the price has moved by more than the slippage allowed";
     };

@@ -47,10 +47,7 @@ record StatedAccounts(List<OwnAccounts> venues, ToIntFunction<String> symbols) {
   private List<Held> read(String text) {
     Matcher part = PART.matcher(text);
     if (!part.matches()) {
-      List<OwnAccounts> having = having(text, venues);
-      // A name that a venue has for its only account says nothing, and contradicts nothing.
-      return having.stream()
-          .filter(at -> !at.list().isEmpty())
+      return having(text, venues).stream()
           .map(at -> Held.rest(at.venue(), at.profileOf(text).orElseThrow()))
           .toList();
     }

@@ -57,6 +57,30 @@ class ExportedOrdersTest extends AuditFixture {
   }
 
   @Test
+  void aFillInAnAuctionBeforeTheOpenIsOfTheComingDay() throws IOException {
+    List<List<String>> days = new ArrayList<>();
+    for (int day = 1; day <= 3; day++) {
+      lane.timeNs += DAY_NS / 2;
+      Order forAuction = order(lane.ticks(1), 0);
+      forAuction.auction = Order.Auction.OPEN;
+      fill(forAuction, 100, 123_400, 0);
+      days.add(new ArrayList<>(List.of(id(forAuction).text())));
+      days.get(day - 1).addAll(tradeDay(day).stream().skip(3).toList());
+    }
+    lane.settle();
+
+    for (int day = 1; day <= days.size(); day++) {
+      String number = Integer.toString(day);
+      Filter filter = Filter.parse("fills", "", "", number, "", "");
+      assertThat(ids(filter, archive)).isEqualTo(days.get(day - 1));
+      assertThat(export(filter, archive)).allMatch(row -> row.get("day").equals(number));
+      List<Integer> orderDays = new ArrayList<>();
+      audit(List.of(archive)).select(filter, false).read(row -> orderDays.add(row.orderDay()));
+      assertThat(orderDays).containsOnly(day);
+    }
+  }
+
+  @Test
   void ordersAndFillsBearAllTerms() throws IOException {
     Order order = order(lane.ticks(1), 0);
     order.side = Side.SELL;

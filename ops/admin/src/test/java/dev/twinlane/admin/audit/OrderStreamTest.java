@@ -9,6 +9,7 @@ import dev.twinlane.fakes.World;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.io.Disk;
 import dev.twinlane.io.Site;
+import dev.twinlane.output.Spelling;
 import dev.twinlane.trail.TailService;
 import dev.twinlane.trail.Trail;
 import dev.twinlane.trail.TrailMessage;
@@ -98,6 +99,29 @@ class OrderStreamTest extends AuditFixture {
     assertThat(export(Filter.parse("adjustments", "", "", "", "", ""), archive))
         .map(row -> row.get("quantity"))
         .containsExactly("1", "2", "3", "4");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void anAdjustmentThatIsLoggedLateIsInTheStreamThatFollowsAnExport(boolean follows)
+      throws IOException {
+    lane.add(rebooked(1));
+    Rebooked late = rebooked(2);
+    lane.timeNs += World.SECOND_NS;
+    String until = Spelling.time(lane.timeNs);
+    Reader reader = new Reader("", Filter.parse("adjustments", "", "", "", "", "").since(until));
+    lane.ticks(1);
+    if (follows) {
+      lane.settle();
+      reader.read();
+    }
+    lane.add(late);
+    lane.settle();
+
+    assertThat(export(Filter.parse("adjustments", "", "", "", "", until), data, archive))
+        .map(row -> row.get("quantity"))
+        .containsExactly("1");
+    assertThat(reader.read().rows).map(row -> row.get(5)).containsExactly(2L);
   }
 
   private Rebooked rebooked(long... shares) {

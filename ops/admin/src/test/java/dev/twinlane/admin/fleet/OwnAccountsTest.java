@@ -8,6 +8,7 @@ import dev.twinlane.admin.client.OwnAccounts;
 import dev.twinlane.engine.orders.Accounts.Part;
 import dev.twinlane.gateway.OrderSettings;
 import dev.twinlane.gateway.OrderSettings.Profile;
+import dev.twinlane.wire.AccountCode;
 import dev.twinlane.wire.ManualEntry.Account;
 import dev.twinlane.wire.ManualEntry.Held;
 import java.util.List;
@@ -40,6 +41,26 @@ class OwnAccountsTest {
 
     assertThat(new OwnAccounts(0, settings, "maker").offsetAmong(parts)).containsExactly(7);
     assertThat(new OwnAccounts(0, OrderSettings.STANDARD, "maker").offsetAmong(parts)).isEmpty();
+  }
+
+  @Test
+  void aFormerAccountIsNotThePresentOneOfItsProfile() {
+    List<Profile> profiles =
+        List.of(
+            new Profile(List.of(), 0, "PAIRS", List.of()),
+            new Profile(List.of(), 2, "", List.of(new FixField(1, "CLIENT"))));
+    String dialect = OrderSettings.STANDARD.dialect();
+    var settings = new OrderSettings(dialect, "", Map.of(), profiles, 0, List.of(), List.of());
+    var accounts = new OwnAccounts(0, settings, "maker");
+    int pairs = AccountCode.of("PAIRS");
+
+    assertThat(accounts.codes())
+        .containsExactly(
+            new AccountCode(0, 0, pairs), new AccountCode(0, 2, AccountCode.of("CLIENT")));
+    assertThat(
+            accounts.offsetAmong(
+                List.of(new Part(7, 0, 9, AccountCode.of("HOUSE")), new Part(7, 0, -9, pairs))))
+        .containsExactly(7);
   }
 
   @Test

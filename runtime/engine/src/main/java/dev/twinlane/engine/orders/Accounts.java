@@ -7,8 +7,11 @@ import dev.twinlane.api.Ticket;
 import dev.twinlane.engine.Ledger;
 import dev.twinlane.engine.Region;
 import dev.twinlane.engine.Rule;
+import dev.twinlane.io.Since;
+import dev.twinlane.wire.AccountCode;
 import dev.twinlane.wire.ManualEntry;
 import dev.twinlane.wire.VenueSymbols;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,9 +20,10 @@ import java.util.function.LongToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
- * In which of a venue's accounts a position lies. It adds fills up by their orders' profiles, and
- * learns from each flatten which profiles share an account. Shares that no fill explains, such as
- * an operator's, may lie in any of the strategy's accounts, until an operator says where.
+ * In which of a venue's accounts a position lies. It adds fills up by the profiles and accounts of
+ * their orders, and learns from each flatten in which account each profile trades now. Shares that
+ * no fill explains, such as an operator's, may lie in any of the strategy's accounts, until an
+ * operator says where.
  *
  * <p>As in {@link Positions}, a profile's shares are those with which the day began, plus today's
  * fills. A split or a setting acts only on the first part.
@@ -32,8 +36,16 @@ public final class Accounts {
   /** Shares that one order may close, under a profile. */
   record Lot(int profile, long shares) {}
 
-  /** What the fills under a profile add up to, in a symbol of the feed. */
-  public record Part(int symbolId, int profile, long shares) {}
+  /**
+   * What the fills under a profile add up to, in a symbol of the feed.
+   *
+   * @param account the {@link AccountCode} that their orders were sent with, if that is known
+   */
+  public record Part(int symbolId, int profile, long shares, @Since(9) int account) {
+    public Part(int symbolId, int profile, long shares) {
+      this(symbolId, profile, shares, AccountCode.UNKNOWN);
+    }
+  }
 
   /** The fills of profiles that find no room here count as unexplained. */
   private final ProfileShares held;
@@ -49,16 +61,24 @@ public final class Accounts {
   /** For each venue and profile, the profile under which its account is closed. */
   private final Region closers;
 
+  private final PresentAccounts present;
   private final Ledger ledger;
 
-  /** {@code memory} hands out {@link #words} in all, and {@code dayMemory} {@link #dayWords}. */
+  /** The three memories hand out {@link #words}, {@link #dayWords} and {@link #codeWords}. */
   public Accounts(
-      Ledger ledger, int symbols, LongFunction<Region> memory, LongFunction<Region> dayMemory) {
+      Ledger ledger,
+      int symbols,
+      LongFunction<Region> memory,
+      LongFunction<Region> dayMemory,
+      LongFunction<Region> codeMemory) {
     this.ledger = ledger;
     closers = memory.apply(CLOSER_WORDS);
-    held = new ProfileShares(memory.apply(ProfileShares.words(symbols)));
-    today = new ProfileShares(dayMemory.apply(ProfileShares.words(symbols)));
-    unrounded = new ProfileShares(dayMemory.apply(ProfileShares.words(symbols)));
+    present = new PresentAccounts(codeMemory.apply(PresentAccounts.WORDS));
+    long slots = ProfileShares.words(symbols);
+    long codes = ProfileShares.codeWords(symbols);
+    held = new ProfileShares(memory.apply(slots), codeMemory.apply(codes));
+    today = new ProfileShares(dayMemory.apply(slots), codeMemory.apply(codes));
+    unrounded = new ProfileShares(dayMemory.apply(slots), codeMemory.apply(codes));
   }
 
   public static long words(int symbols) {
@@ -67,6 +87,10 @@ public final class Accounts {
 
   public static long dayWords(int symbols) {
     return 2 * ProfileShares.words(symbols);
+  }
+
+  public static long codeWords(int symbols) {
+    return PresentAccounts.WORDS + 3 * ProfileShares.codeWords(symbols);
   }
 
   /** Returns the words of each profile's shares, for a change of lanes. */
@@ -79,24 +103,64 @@ public final class Accounts {
     return unrounded.slots;
   }
 
-  void onFill(int symbol, int profile, long bought, boolean manual) {
-    int booked = add(symbol, profile, bought, manual);
+  /** Likewise for the accounts of both. */
+  public List<Region> portableCodes() {
+    return List.of(held.codes, unrounded.codes);
+  }
+
+  /** Returns the key for shares, by the account that was sent, or else by the venue's word. */
+  int keyOf(int symbol, int profile, int sent, int echoed) {
+    return sent == AccountCode.UNKNOWN
+        ? likeliest(symbol, profile, echoed)
+        : named(symbol, profile, sent);
+  }
+
+  /** The profile's shares that had no account are put there too. */
+  private int named(int symbol, int profile, int code) {
+    int key = AccountKey.of(profile, code);
+    held.rekey(symbol, profile, key);
+    today.rekey(symbol, profile, key);
+    unrounded.rekey(symbol, profile, key);
+    return key;
+  }
+
+  private int likeliest(int symbol, int profile, int echoed) {
+    int said = AccountKey.of(profile, echoed);
+    int found = held.lastKey(symbol, key -> key == said);
+    if (found == ProfileShares.NO_ROOM) {
+      found =
+          held.lastKey(
+              symbol, key -> AccountKey.profile(key) == profile && !AccountKey.isDoubted(key));
+    }
+    return found == ProfileShares.NO_ROOM ? profile : found;
+  }
+
+  /** Returns the account of a flatten's order, given the one that it is known to be sent with. */
+  int ofClosing(int symbol, int profile, int sent) {
+    if (sent == AccountCode.UNKNOWN) {
+      return present.codeOf(venue(symbol), profile);
+    }
+    present.correct(new AccountCode(venue(symbol), profile, sent));
+    return sent;
+  }
+
+  void onFill(int symbol, int key, long bought, boolean manual) {
+    int booked = add(symbol, key, bought, manual);
     if (booked != ProfileShares.NO_ROOM && ledger.fields.follows(Rule.ONE_START_OF_DAY)) {
       today.add(symbol, booked, bought);
     }
   }
 
   /**
-   * Returns the profile that got the shares. With no slot free, an operator's go to another profile
-   * of their account, or a flatten would never end.
+   * Returns the key that got the shares. With no slot free, an operator's go to another profile of
+   * their account, or a flatten would never end.
    */
-  private int add(int symbol, int profile, long shares, boolean manual) {
-    if (held.add(symbol, profile, shares)) {
-      return profile;
+  private int add(int symbol, int key, long shares, boolean manual) {
+    if (held.add(symbol, key, shares)) {
+      return key;
     }
     int shared =
-        held.lastProfile(
-            symbol, other -> manual && closer(symbol, other) == closer(symbol, profile));
+        held.lastKey(symbol, other -> manual && account(symbol, other) == account(symbol, key));
     if (shared != ProfileShares.NO_ROOM) {
       held.add(symbol, shared, shares);
     }
@@ -119,6 +183,27 @@ public final class Accounts {
     unrounded.clear(symbol);
   }
 
+  /**
+   * Notes that an operator has stated 0 for a day that began with 0. The broker may have evened
+   * accounts that offset each other, or the figure may be their sum, and only its statement tells.
+   */
+  public void doubtStartOfDay(int symbol) {
+    Map<Integer, Long> began = startOfDay(symbol);
+    Map<Integer, Long> byAccount = new TreeMap<>();
+    began.forEach(
+        (key, shares) -> {
+          int code = AccountKey.code(key);
+          byAccount.merge(code == AccountCode.UNKNOWN ? ~key : code, shares, Long::sum);
+        });
+    if (byAccount.values().stream().anyMatch(shares -> shares != 0)) {
+      Map<Integer, Long> parts = new LinkedHashMap<>();
+      began.forEach((key, shares) -> parts.merge(AccountKey.doubted(key), shares, Long::sum));
+      today.of(symbol).forEach((key, shares) -> parts.merge(key, shares, Long::sum));
+      held.set(symbol, parts);
+      unrounded.clear(symbol);
+    }
+  }
+
   public void forget(int symbol) {
     held.clear(symbol);
     today.clear(symbol);
@@ -136,9 +221,9 @@ public final class Accounts {
         int rest = 0;
         for (ManualEntry.Held part : parts) {
           rest = part.isRest() ? part.profile() : rest;
-          add(symbol, part.profile(), part.shares(), true);
+          add(symbol, presentKey(symbol, part.profile()), part.shares(), true);
         }
-        add(symbol, rest, unexplained(symbol), true);
+        add(symbol, presentKey(symbol, rest), unexplained(symbol), true);
       }
     }
   }
@@ -155,15 +240,25 @@ public final class Accounts {
                         part ->
                             new Part(
                                 ledger.subscription.symbolId(symbol),
-                                part.getKey(),
-                                part.getValue())))
+                                AccountKey.profile(part.getKey()),
+                                part.getValue(),
+                                AccountKey.code(part.getKey()))))
         .toList();
   }
 
-  /** Returns whether some shares may lie in any of several accounts. */
+  /** Returns whether some shares may lie in any of several accounts, or in one out of reach. */
   boolean isInDoubt(int symbol) {
-    return unexplained(symbol) != 0
-        && IntStream.rangeClosed(1, PROFILES).anyMatch(profile -> closer(symbol, profile) != 0);
+    return (unexplained(symbol) != 0
+            && IntStream.rangeClosed(1, PROFILES).anyMatch(profile -> closer(symbol, profile) != 0))
+        || byAccount(symbol).entrySet().stream()
+            .anyMatch(part -> AccountKey.isDoubted(part.getKey()) && part.getValue() != 0);
+  }
+
+  private Map<Integer, Long> byAccount(int symbol) {
+    Map<Integer, Long> accounts = new TreeMap<>();
+    held.of(symbol)
+        .forEach((key, shares) -> accounts.merge(account(symbol, key), shares, Long::sum));
+    return accounts;
   }
 
   /** Splits today's fills too, as the rules before {@link Rule#ONE_START_OF_DAY} do. */
@@ -222,7 +317,8 @@ public final class Accounts {
   }
 
   /** Notes the profiles that have accounts of their own. All others trade in the usual one. */
-  void setClosers(List<ManualEntry.Account> accounts) {
+  void setClosers(List<ManualEntry.Account> accounts, List<AccountCode> codes) {
+    present.set(codes);
     long[] words = new long[CLOSER_WORDS];
     for (ManualEntry.Account one : accounts) {
       int at = one.venue() * PROFILES + one.profile();
@@ -240,15 +336,16 @@ public final class Accounts {
     unrounded
         .of(symbol)
         .forEach(
-            (profile, packed) -> {
-              exact.merge(closer(symbol, profile), unpack(packed), Double::sum);
-              given.merge(closer(symbol, profile), ShareSplits.whole(unpack(packed)), Long::sum);
+            (key, packed) -> {
+              exact.merge(account(symbol, key), unpack(packed), Double::sum);
+              given.merge(account(symbol, key), ShareSplits.whole(unpack(packed)), Long::sum);
             });
+    exact.keySet().removeIf(AccountKey::isDoubted);
     exact.forEach(
         (account, shares) ->
             add(
                 symbol,
-                account,
+                presentKey(symbol, account),
                 ShareSplits.whole(shares) - given.getOrDefault(account, 0L),
                 true));
     unrounded.clear(symbol);
@@ -262,14 +359,14 @@ public final class Accounts {
     long sum = ledger.positions.held(symbol);
     boolean inDoubt = isInDoubt(symbol);
     long unexplained = unexplained(symbol);
-    Map<Integer, Long> accounts = new TreeMap<>(Map.of(0, inDoubt ? 0 : unexplained));
-    held.of(symbol)
-        .forEach((profile, shares) -> accounts.merge(closer(symbol, profile), shares, Long::sum));
+    Map<Integer, Long> accounts = byAccount(symbol);
+    accounts.merge(0, inDoubt ? 0 : unexplained, Long::sum);
     for (Map.Entry<Integer, Long> account : accounts.entrySet()) {
       // The shares in doubt may offset any account, so only what exceeds them is sure.
       long sure = account.getValue() + (inDoubt ? common(unexplained, -account.getValue()) : 0);
+      sure += common(accounts.getOrDefault(AccountKey.doubted(account.getKey()), 0L), -sure);
       long shares = sum == 0 && !inDoubt ? sure : common(sum, sure);
-      if (shares != 0) {
+      if (shares != 0 && !AccountKey.isDoubted(account.getKey())) {
         return new Lot(account.getKey(), shares);
       }
     }
@@ -286,11 +383,52 @@ public final class Accounts {
     return one > 0 ? Math.max(0, Math.min(one, other)) : Math.min(0, Math.max(one, other));
   }
 
+  /**
+   * Returns the profile under which a key's shares are closed. That is marked as doubted if they
+   * are. For an account in which no profile trades any more, it returns a doubted key of its own.
+   */
+  private int account(int symbol, int key) {
+    int code = AccountKey.code(key);
+    int profile = closer(symbol, AccountKey.profile(key));
+    if (code != AccountCode.UNKNOWN && present.areKnownAt(venue(symbol))) {
+      profile = present.profileOf(venue(symbol), code);
+    } else if (code != AccountCode.UNKNOWN && hasTwoAccounts(symbol, AccountKey.profile(key))) {
+      profile = PresentAccounts.NONE;
+    }
+    if (profile == PresentAccounts.NONE) {
+      return AccountKey.doubted(AccountKey.of(0, code));
+    }
+    return AccountKey.isDoubted(key) ? AccountKey.doubted(profile) : profile;
+  }
+
+  /** A dialect may write accounts in its own way, so that only a profile's fills show a change. */
+  private boolean hasTwoAccounts(int symbol, int profile) {
+    return held.of(symbol).keySet().stream()
+            .filter(key -> AccountKey.profile(key) == profile)
+            .mapToInt(AccountKey::code)
+            .filter(code -> code != AccountCode.UNKNOWN)
+            .distinct()
+            .count()
+        > 1;
+  }
+
+  private int presentKey(int symbol, int profile) {
+    return keyOf(
+        symbol,
+        profile,
+        present.codeOf(venue(symbol), closer(symbol, profile)),
+        AccountCode.UNKNOWN);
+  }
+
+  private int venue(int symbol) {
+    return VenueSymbols.venueOf(ledger.subscription.symbolId(symbol));
+  }
+
   private int closer(int symbol, int profile) {
     if (profile == 0) {
       return 0;
     }
-    int at = VenueSymbols.venueOf(ledger.subscription.symbolId(symbol)) * PROFILES + profile;
+    int at = venue(symbol) * PROFILES + profile;
     return (int) (closers.get(at / PER_WORD) >>> (at % PER_WORD * PROFILE_BITS)) & PROFILE_MASK;
   }
 

@@ -10,6 +10,7 @@ import dev.twinlane.engine.Replica;
 import dev.twinlane.engine.ReplicaFields;
 import dev.twinlane.engine.Rule;
 import dev.twinlane.engine.Runner;
+import dev.twinlane.wire.AccountCode;
 import dev.twinlane.wire.AuditEntry;
 import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.Order;
@@ -152,6 +153,9 @@ public final class Bookkeeper {
     if (strays) {
       bookAsReported(report, replaced ? newUpdate() : update, update.tag);
     }
+    if (accepted && report.order.kind == Order.Kind.NEW && pointsAt(report.order)) {
+      noteAccount(report);
+    }
     update.reason = report.reason;
     if (!accepted || replaced) {
       tell(Callback.REJECTED, update);
@@ -160,6 +164,42 @@ public final class Bookkeeper {
     } else {
       tell(Callback.ACCEPTED, update);
     }
+  }
+
+  /** Points {@link #root} at an order, if that is open. */
+  private boolean pointsAt(Order order) {
+    int own = ledger.orders.find(order.rootId);
+    int row = own >= 0 ? own : ledger.manual.orders.find(order.rootId);
+    root = own >= 0 ? ownRoot : manualRoot;
+    if (row >= 0) {
+      root.at(row);
+    }
+    return row >= 0;
+  }
+
+  /** Gives {@link #root} its account, at the first answer that shows it. */
+  private void noteAccount(Report report) {
+    if (fields.follows(Rule.FILLS_KEEP_THEIR_ACCOUNT) && root.account() == AccountCode.UNKNOWN) {
+      int code =
+          ledger.manual.flatten.hasSent(report.order)
+              ? ledger.accounts.ofClosing(root.symbol(), report.order.profile, report.sentAccount)
+              : report.sentAccount;
+      if (code != AccountCode.UNKNOWN) {
+        root.setAccount(code);
+      }
+    }
+  }
+
+  /** Returns the {@link AccountKey} of a trade. */
+  private int accountOf(Report trade, int symbol, boolean open) {
+    int profile = trade.order.profile;
+    if (!fields.follows(Rule.FILLS_KEEP_THEIR_ACCOUNT)) {
+      return profile;
+    } else if (open) {
+      noteAccount(trade);
+    }
+    int code = open ? root.account() : trade.sentAccount;
+    return ledger.accounts.keyOf(symbol, profile, code, trade.echoedAccount);
   }
 
   private static boolean isSameRequest(Order held, Order sent) {
@@ -274,6 +314,7 @@ public final class Bookkeeper {
     update.reason = report.reason;
     boolean open = findRoot(update);
     if (report.type.isTrade() && update.symbol >= 0) {
+      ledger.enterDayOf(report.order, update.symbol);
       Report booked = ledger.splits.inTodaysShares(report, update.symbol);
       if (booked.fillQuantity == 0 && report.fillQuantity != 0) {
         noteConversion(report, booked, update.symbol);
@@ -363,7 +404,10 @@ public final class Bookkeeper {
     // A gateway guesses an order that it has forgotten, and gives it no profile and no age limit.
     if ((open || report.order.maxAgeNs != 0) && fields.follows(Rule.ACCOUNTS_KEPT)) {
       ledger.accounts.onFill(
-          symbol, report.order.profile, shares, report.order.cause == Order.Cause.MANUAL);
+          symbol,
+          accountOf(report, symbol, open),
+          shares,
+          report.order.cause == Order.Cause.MANUAL);
     }
     if (trueCost.isPresent()) {
       positions.setCost(symbol, trueCost.getAsLong());
@@ -388,20 +432,14 @@ public final class Bookkeeper {
 
   /** Points {@link #root} at the update's order and fills the update in, if that order is open. */
   private boolean findRoot(OrderUpdate update) {
-    int row = ledger.orders.find(update.order.rootId);
-    root = ownRoot;
-    update.manual = false;
-    if (row < 0) {
-      row = ledger.manual.orders.find(update.order.rootId);
-      root = manualRoot;
-      update.manual =
-          row >= 0
-              || update.order.cause == Order.Cause.MANUAL
-              || ledger.manual.wasAskedFor(update.order.rootId);
-    }
-    boolean open = row >= 0;
+    boolean open = pointsAt(update.order);
+    update.manual =
+        open
+            ? root.equals(manualRoot)
+            : update.order.cause == Order.Cause.MANUAL
+                || ledger.manual.wasAskedFor(update.order.rootId);
     update.symbol = ledger.subscription.symbol(update.order.symbol);
-    update.tag = open ? root.at(row).tag() : 0;
+    update.tag = open ? root.tag() : 0;
     update.leavesQuantity = open ? root.leavesQuantity() : 0;
     return open;
   }

@@ -5,6 +5,7 @@ import dev.twinlane.engine.Ledger;
 import dev.twinlane.engine.Region;
 import dev.twinlane.engine.ReplicaFields.Field;
 import dev.twinlane.engine.orders.Verdict.Fate;
+import dev.twinlane.wire.Order;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -61,6 +62,11 @@ final class FlattenState {
 
   long untilNs() {
     return ledger.fields.get(Field.FLATTEN_UNTIL_NS);
+  }
+
+  /** While it is under way, no other manual order is taken. */
+  boolean hasSent(Order order) {
+    return order.cause == Order.Cause.MANUAL && isUnderWay() && order.rootId >= id();
   }
 
   boolean isUnderWay() {

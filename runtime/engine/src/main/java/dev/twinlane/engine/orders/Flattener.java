@@ -52,7 +52,7 @@ final class Flattener {
     }
     state.begin(
         id, order.slippageBps(), runner.timeNs() + TimeUnit.SECONDS.toNanos(order.seconds()));
-    ledger.accounts.setClosers(order.accounts());
+    ledger.accounts.setClosers(order.accounts(), order.codes());
     // At night, a correction of the split still needs the fractions.
     if (ledger.fields.get(ReplicaFields.Field.MARKET_OPEN) != 0) {
       IntStream.range(0, ledger.subscription.symbolCount())

@@ -5,6 +5,7 @@ import dev.twinlane.api.Side;
 import dev.twinlane.engine.Region;
 import dev.twinlane.engine.ReplicaFields;
 import dev.twinlane.engine.Rule;
+import dev.twinlane.wire.AccountCode;
 import dev.twinlane.wire.Order;
 import java.util.Objects;
 
@@ -31,6 +32,7 @@ public final class OpenOrders {
   /** In the word of the side. */
   private static final long MUST_SEND = 1L << 32;
 
+  private static final int ACCOUNT_SHIFT = Integer.SIZE - AccountCode.BITS;
   private static final long FOR_OPEN = 1L << 33;
   private static final long FOR_CLOSE = 1L << 34;
   private static final long POST_ONLY = 1L << 35;
@@ -171,7 +173,7 @@ public final class OpenOrders {
 
     @Override
     public Side side() {
-      return SIDES[(int) rows.get(row, SIDE)];
+      return SIDES[(byte) rows.get(row, SIDE)];
     }
 
     @Override
@@ -219,6 +221,15 @@ public final class OpenOrders {
               : (word & FOR_CLOSE) != 0 ? Order.Auction.CLOSE : Order.Auction.NONE;
       order.postOnly = (word & POST_ONLY) != 0;
       order.selfTradeGroup = (int) (word >>> SELF_TRADE_GROUP_SHIFT) & Order.MAX_SELF_TRADE_GROUP;
+    }
+
+    /** Returns the {@link AccountCode} that it was sent with, once that is known. */
+    int account() {
+      return (int) rows.get(row, SIDE) >>> ACCOUNT_SHIFT;
+    }
+
+    void setAccount(int code) {
+      rows.set(row, SIDE, rows.get(row, SIDE) | (long) code << ACCOUNT_SHIFT);
     }
 
     boolean isForOpen() {

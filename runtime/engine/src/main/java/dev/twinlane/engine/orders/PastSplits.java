@@ -126,10 +126,7 @@ final class PastSplits {
   private boolean follows(int row, Order order) {
     long firstId = rows.get(row, SortedRows.ID);
     long night = rows.get(row, SYMBOL) >>> NIGHT_SHIFT;
-    boolean forNextOpen =
-        order.auction == Order.Auction.OPEN
-            && night != 0
-            && OrderIds.position(order.rootId) >= OrderIds.position(firstId) - night;
+    boolean forNextOpen = night != 0 && order.isForOpenAfter(OrderIds.position(firstId) - night);
     return (order.rootId < firstId && !forNextOpen)
         || (order.rootId == Bookkeeper.ORDER_OF_ANOTHER_LANE
             && order.causeTimeNs < rows.get(row, TIME_NS));

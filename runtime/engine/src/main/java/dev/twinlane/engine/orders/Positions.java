@@ -36,6 +36,8 @@ public final class Positions {
   private static final int CORRECTION_COST = 1;
   private static final int CORRECTION_WORDS = 2;
 
+  public final EarlyDays early;
+
   private final Region words;
   private final Region tail;
   private final Region corrections;
@@ -44,7 +46,13 @@ public final class Positions {
   private final CostBasis basis = new CostBasis();
 
   public Positions(
-      Region words, Region tail, Region corrections, ExactBooks exact, ReplicaFields fields) {
+      Region words,
+      Region tail,
+      Region corrections,
+      ExactBooks exact,
+      EarlyDays early,
+      ReplicaFields fields) {
+    this.early = early;
     this.corrections = corrections;
     this.exact = exact;
     this.words = words;
@@ -88,6 +96,9 @@ public final class Positions {
 
   /** Returns the profit since the day opened. With a mark of 0, shares are valued at their cost. */
   public long dayPnl(int symbol, long markPrice) {
+    if (early.has(symbol)) {
+      return early.closedDaysPnl(symbol);
+    }
     long unrealized = markPrice == 0 ? 0 : held(symbol) * markPrice - cost(symbol);
     return realized(symbol) + unrealized - words.get(row(symbol) + PNL_AT_OPEN);
   }
@@ -127,6 +138,28 @@ public final class Positions {
     forgetCorrections(symbol);
   }
 
+  /**
+   * Has something act only on the position with which the day began. Today's fills then meet what
+   * it leaves, as one trade.
+   */
+  void withoutTodaysFills(int symbol, Runnable change) {
+    long shares = today(symbol).held;
+    long cost = basis.cost;
+    replace(symbol, startShares(symbol), startCost(symbol), basis.realized);
+    change.run();
+    long price = shares == 0 ? 0 : Math.max(1, cost / shares);
+    if (shares != 0 && !adjust(symbol, shares, price)) {
+      throw new IllegalArgumentException("a position's cost would be out of range");
+    }
+    realizeToday(symbol, shares * price - cost);
+  }
+
+  private void realizeToday(int symbol, long profit) {
+    words.update(row(symbol) + REALIZED, realized(symbol) + profit);
+    long today = tailRow(symbol) + TODAY_REALIZED;
+    tail.update(today, tail.get(today) + profit);
+  }
+
   /** Notes that an adjustment was no trade, but a correction of the quantity. */
   void noteCorrection(int symbol, long shares, long price) {
     corrections.add(correctionWords(symbol), shares);
@@ -142,9 +175,7 @@ public final class Positions {
       throw new IllegalArgumentException("a position's cost would be out of range");
     }
     long rest = cost - shares * price;
-    words.update(row(symbol) + REALIZED, realized(symbol) + rest);
-    long today = tailRow(symbol) + TODAY_REALIZED;
-    tail.update(today, tail.get(today) + rest);
+    realizeToday(symbol, rest);
     if (rest != 0) {
       exact.forget(symbol, true);
     }

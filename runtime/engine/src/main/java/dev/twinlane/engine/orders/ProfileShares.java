@@ -8,7 +8,10 @@ import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.LongUnaryOperator;
 
-/** For each symbol, an amount under each of a few profiles. A slot with no amount is free. */
+/**
+ * For each symbol, an amount under each of a few {@link AccountKey}s. A slot with no amount is
+ * free.
+ */
 final class ProfileShares {
   /** A slot has a profile in these low bits, and its amount above them. */
   static final int PROFILE_BITS = Integer.bitCount(Ticket.MAX_PROFILE);
@@ -20,46 +23,65 @@ final class ProfileShares {
 
   final Region slots;
 
-  ProfileShares(Region slots) {
+  /** For each slot, half a word with what its {@link AccountKey} has above the profile. */
+  final Region codes;
+
+  ProfileShares(Region slots, Region codes) {
     this.slots = slots;
+    this.codes = codes;
   }
 
   static long words(int symbols) {
     return (long) symbols * SLOTS;
   }
 
-  /** Returns false if the symbol has no slot left for the profile. */
-  boolean add(int symbol, int profile, long amount) {
+  static long codeWords(int symbols) {
+    return words(symbols) / 2;
+  }
+
+  /** Returns false if the symbol has no slot left for the key. */
+  boolean add(int symbol, int key, long amount) {
     long free = -1;
     for (long slot = words(symbol); slot < words(symbol + 1); slot++) {
-      if (profile(slot) == profile && amount(slot) != 0) {
-        put(slot, profile, amount(slot) + amount);
+      if (amount(slot) != 0 && key(slot) == key) {
+        put(slot, key, amount(slot) + amount);
         return true;
       }
       free = free < 0 && amount(slot) == 0 ? slot : free;
     }
     if (free >= 0) {
-      put(free, profile, amount);
+      put(free, key, amount);
     }
     return free >= 0;
   }
 
-  /** Returns the last of a full symbol's profiles that passes a test, or {@link #NO_ROOM}. */
-  int lastProfile(int symbol, IntPredicate test) {
+  /** Moves what lies under one key to another. */
+  void rekey(int symbol, int from, int to) {
+    for (long slot = words(symbol); slot < words(symbol + 1); slot++) {
+      long amount = amount(slot);
+      if (amount != 0 && key(slot) == from) {
+        put(slot, 0, 0);
+        add(symbol, to, amount);
+      }
+    }
+  }
+
+  /** Returns the last of a symbol's keys that passes a test, or {@link #NO_ROOM}. */
+  int lastKey(int symbol, IntPredicate test) {
     for (long slot = words(symbol + 1) - 1; slot >= words(symbol); slot--) {
-      if (test.test(profile(slot))) {
-        return profile(slot);
+      if (amount(slot) != 0 && test.test(key(slot))) {
+        return key(slot);
       }
     }
     return NO_ROOM;
   }
 
-  /** Returns the amounts that are not 0, by profile. */
+  /** Returns the amounts that are not 0, by key. */
   Map<Integer, Long> of(int symbol) {
     Map<Integer, Long> amounts = new LinkedHashMap<>();
     for (long slot = words(symbol); slot < words(symbol + 1); slot++) {
       if (amount(slot) != 0) {
-        amounts.put(profile(slot), amount(slot));
+        amounts.put(key(slot), amount(slot));
       }
     }
     return amounts;
@@ -69,9 +91,9 @@ final class ProfileShares {
   void set(int symbol, Map<Integer, Long> amounts) {
     clear(symbol);
     amounts.forEach(
-        (profile, amount) -> {
+        (key, amount) -> {
           if (amount != 0) {
-            add(symbol, profile, amount);
+            add(symbol, key, amount);
           }
         });
   }
@@ -79,7 +101,7 @@ final class ProfileShares {
   /** Changes the amount of every slot in turn, also of those that are free. */
   void replaceAll(int symbol, LongUnaryOperator change) {
     for (long slot = words(symbol); slot < words(symbol + 1); slot++) {
-      put(slot, profile(slot), change.applyAsLong(amount(slot)));
+      put(slot, key(slot), change.applyAsLong(amount(slot)));
     }
   }
 
@@ -87,17 +109,27 @@ final class ProfileShares {
     for (long slot = words(symbol); slot < words(symbol + 1); slot++) {
       slots.update(slot, 0);
     }
+    for (long word = codeWords(symbol); word < codeWords(symbol + 1); word++) {
+      codes.update(word, 0);
+    }
   }
 
-  private int profile(long slot) {
-    return (int) slots.get(slot) & PROFILE_MASK;
+  private int key(long slot) {
+    int code = (int) (codes.get(slot / 2) >>> shift(slot));
+    return code << PROFILE_BITS | ((int) slots.get(slot) & PROFILE_MASK);
   }
 
   private long amount(long slot) {
     return slots.get(slot) >> PROFILE_BITS;
   }
 
-  private void put(long slot, int profile, long amount) {
-    slots.update(slot, amount << PROFILE_BITS | profile);
+  private void put(long slot, int key, long amount) {
+    slots.update(slot, amount << PROFILE_BITS | (key & PROFILE_MASK));
+    long other = codes.get(slot / 2) & ~(0xffff_ffffL << shift(slot));
+    codes.update(slot / 2, other | (long) (key >>> PROFILE_BITS) << shift(slot));
+  }
+
+  private static int shift(long slot) {
+    return (int) (slot % 2) * Integer.SIZE;
   }
 }

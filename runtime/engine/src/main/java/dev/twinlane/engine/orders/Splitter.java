@@ -88,6 +88,22 @@ public final class Splitter {
       Lineage.Split corrected,
       long position,
       long timeNs) {
+    Runnable split = () -> splitHeld(symbol, newShares, oldShares, corrected, position, timeNs);
+    if (ledger.positions.early.has(symbol)) {
+      // The opening auction has traded in the new shares.
+      ledger.positions.withoutTodaysFills(symbol, split);
+    } else {
+      split.run();
+    }
+  }
+
+  private void splitHeld(
+      int symbol,
+      long newShares,
+      long oldShares,
+      Lineage.Split corrected,
+      long position,
+      long timeNs) {
     boolean corrects = !corrected.equals(Lineage.Split.NONE);
     Positions books = ledger.positions;
     if (ledger.fields.get(ReplicaFields.Field.MARKET_OPEN) != 0
@@ -118,7 +134,9 @@ public final class Splitter {
         limits.split(symbol, factor);
       }
       if (byDay) {
-        ledger.accounts.foldFills(symbol);
+        if (!books.early.has(symbol)) {
+          ledger.accounts.foldFills(symbol);
+        }
         ledger.accounts.split(symbol, factor, corrects);
         ledger.lastSetting.onSplit(symbol);
         if (newShares != oldShares) {

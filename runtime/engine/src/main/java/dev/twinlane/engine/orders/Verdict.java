@@ -47,7 +47,7 @@ public record Verdict(Fate fate, Denial denial, Reason reason) {
     PRICE_TOO_FAR,
     /** It repeats a request whose result is no longer kept. */
     FORGOTTEN,
-    /** No fill says in which of several accounts some shares lie. */
+    /** Some shares are not known to lie in an account that it can trade in. */
     ACCOUNT_UNKNOWN
   }
 

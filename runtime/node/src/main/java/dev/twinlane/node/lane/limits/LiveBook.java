@@ -39,6 +39,11 @@ final class LiveBook {
         new Fill(position, report.order.symbol, todays ? report.bought() : 0, report.fillPrice));
   }
 
+  /** Notes a fill of the coming day's opening auction, which is no part of this day's profit. */
+  void onEarlyFill(long position, Report report) {
+    fills.add(new Fill(position, report.order.symbol, 0, report.fillPrice));
+  }
+
   void onUsage(LimitEntry.Usage next) {
     if (usage == null || next.position() > usage.position()) {
       usage = next;

@@ -8,6 +8,7 @@ import dev.twinlane.wire.BookNews;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.LimitEntry;
+import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Records;
 import dev.twinlane.wire.Report;
 import dev.twinlane.wire.Sequences;
@@ -66,7 +67,11 @@ final class LiveProfits {
         readTicks(buffer, Records.body(record), Ticks.count(Records.bodyLength(buffer, record)));
       } else if (tag == Report.TAG) {
         report.read(buffer, Records.body(record), Records.bodyLength(buffer, record));
-        if (report.type.isTrade()) {
+        if (report.type.isTrade()
+            && closedAt != Long.MAX_VALUE
+            && report.order.auction == Order.Auction.OPEN) {
+          book(report.order.strategy).onEarlyFill(Records.position(buffer, record), report);
+        } else if (report.type.isTrade()) {
           book(report.order.strategy).onTrade(Records.position(buffer, record), report);
         }
       } else if (tag == CLOCK_TAG) {

@@ -59,6 +59,19 @@ class LiveBookTest {
     assertThat(book.dayPnl(TERMS, (symbol, earlier) -> 100)).isEqualTo(7);
   }
 
+  @Test
+  void aFillOfTheComingAuctionIsNotValuedAtTheClosingPrice() {
+    book.onUsage(usage(10, 7, 0));
+    Report fill = new Report();
+    fill.type = Report.Type.FILL;
+    fill.fillQuantity = 200;
+    fill.fillPrice = 105;
+    book.onEarlyFill(20, fill);
+
+    assertThat(book.dayPnl(TERMS, (symbol, earlier) -> 100)).isEqualTo(7);
+    assertThat(book.hasFills()).isTrue();
+  }
+
   private static LimitEntry.Usage usage(long position, long dayPnl, long shares) {
     return new LimitEntry.Usage(
         0,
