@@ -116,6 +116,15 @@ class LaneStateTest {
     assertThat(log.state.tradesAfterHours(log.strategy(0))).isTrue();
   }
 
+  @Test
+  void anOrderIsAfterHoursThoughLogTimeHasNotMovedSinceTheClose() {
+    log.commit(new Entry.Rules(Entry.Rules.LATEST, 9), new Entry.Session(0, 10, true));
+    long close = log.commit(new Entry.Checkpoint(), new Entry.Session(1, 20, false));
+
+    accept(close + 1, 20);
+    assertThat(log.state.tradesAfterHours(log.strategy(0))).isTrue();
+  }
+
   private void accept(long position, long causeNs) {
     Report report = new Report();
     report.epoch = epoch;

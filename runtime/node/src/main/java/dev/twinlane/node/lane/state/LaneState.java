@@ -327,14 +327,15 @@ public final class LaneState {
 
   /**
    * Returns whether the venue has lately accepted an order that a strategy made since the close. A
-   * tick that is logged before the close can bear a later time, so the log's order counts too.
+   * tick that is logged before the close can bear a later time, so the log's order counts too. A
+   * signal can follow the close before log time has moved on.
    */
   public boolean tradesAfterHours(StrategyRecord strategy) {
     return version() >= AFTER_HOURS_TOLD_SINCE
         && session != null
         && !session.open()
         && strategy.acceptedFrom > sessionAt
-        && strategy.acceptedCauseNs > Math.max(session.timeNs(), timeNs - LATELY_NS);
+        && strategy.acceptedCauseNs >= Math.max(session.timeNs(), timeNs - LATELY_NS);
   }
 
   public boolean drained(Site site, int worker) {
