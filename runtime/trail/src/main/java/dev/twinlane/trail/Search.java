@@ -22,6 +22,9 @@ final class Search {
   /** Keeps an answer to a few megabytes, however often an order was replaced. */
   static final int MAX_REPORTS = 20_000;
 
+  /** Reports that hold FIX messages reach this first. It leaves room for one more volume's. */
+  private static final int MAX_REPORT_BYTES = 10 << 20;
+
   private final TrailFiles trailFiles;
   private final int strategy;
   private final long id;
@@ -40,6 +43,7 @@ final class Search {
   /** The last entry taken. A damaged volume makes the search go back. */
   private long taken;
 
+  private long reportBytes;
   private long endTimeNs;
   private boolean overtaken;
   private boolean cut;
@@ -95,9 +99,8 @@ final class Search {
       endTimeNs = Math.max(endTimeNs, volume.endTimeNs());
       volume.entries(from, Trail.END, this::onEntry);
       if (mayName) {
-        cut = reports.size() >= MAX_REPORTS;
-        volume.find(
-            strategy, id, (at, report) -> !cut && at >= from && reports.add(kept(at, report)));
+        cut = reports.size() >= MAX_REPORTS || reportBytes >= MAX_REPORT_BYTES;
+        volume.find(strategy, id, (at, report) -> !cut && at >= from && keep(kept(at, report)));
       }
       if (later && from <= position) {
         volume.reports(
@@ -119,6 +122,11 @@ final class Search {
             });
       }
     }
+  }
+
+  private boolean keep(Kept report) {
+    reportBytes += report.body().length;
+    return reports.add(report);
   }
 
   private void onEntry(long timeNs, DirectBuffer buffer, int record) {

@@ -4,12 +4,14 @@ import static dev.twinlane.wire.Report.Type.ACCEPTED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.twinlane.io.Link;
 import dev.twinlane.trail.StoredTrail;
 import dev.twinlane.trail.Trail;
 import dev.twinlane.trail.TrailMessage;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
+import dev.twinlane.wire.Report;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -49,6 +51,28 @@ class LongHistoryTest extends AuditFixture {
     Explanation.Setting limits = explain(order, data, archive).limits();
     assertThat(limits.value()).contains("maxPosition=").endsWith(" maxPositionValue=7000");
     assertThat(limits.set().change()).isEqualTo(2);
+  }
+
+  @Test
+  void answersAboutAnOrderWithTheMostOfTheLargestReportsFitInAMessage() throws IOException {
+    Order order = order(lane.ticks(9), 0);
+    log(ACCEPTED, order, 100);
+    Report restated = report(Report.Type.RESTATED, order);
+    String longest = "x".repeat(Report.MAX_BYTES);
+    restated.details = new Report.Details("E1", "", "", "", "", "", longest, longest);
+    for (int i = 0; i < 1.2 * Link.MAX_FRAME_BYTES / Report.MAX_BYTES; i++) {
+      lane.report(restated);
+    }
+    lane.settle();
+
+    Trail trail = new StoredTrail(List.of(data, archive), ScriptedLane.CLUSTER, 0);
+    Trail.Facts facts = trail.about(0, order.id);
+    Trail.Query all = new Trail.Query(1, new int[0], 0, Long.MAX_VALUE, -1, false);
+    for (TrailMessage answer : List.of(new TrailMessage.Found(facts), trail.part(all))) {
+      assertThat(TrailMessage.CODEC.toBytes(answer).length)
+          .isBetween(Report.MAX_BYTES, Link.MAX_FRAME_BYTES);
+    }
+    assertThat(facts.cut()).isTrue();
   }
 
   private void revise(int number, String jar, String lot) {

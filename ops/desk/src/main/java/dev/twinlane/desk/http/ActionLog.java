@@ -188,9 +188,11 @@ public final class ActionLog {
         UUID.randomUUID().toString(), now, desk, wish.user, wish.action, wish.request, STARTED, "");
   }
 
+  /** The timeout completes a copy, since a stage that is already complete would never run. */
   private void end(CompletableFuture<Void> started, Action ended) {
     started
         .thenRunAsync(() -> appendOrAlarm(ended), ActionLog::spawn)
+        .copy()
         .completeOnTimeout(null, PATIENCE_MS, TimeUnit.MILLISECONDS)
         .join();
   }

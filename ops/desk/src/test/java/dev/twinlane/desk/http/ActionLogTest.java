@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -80,9 +82,7 @@ class ActionLogTest {
   @Test
   @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void anActionIsLeftToTheOtherDeskWhenTheDiskHangs() throws Exception {
-    // Opening a pipe that nobody reads hangs.
-    Path pipe = directory.resolve(ActionLog.FILE);
-    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    Path pipe = hangingFile();
     List<String> done = new ArrayList<>();
 
     assertThatThrownBy(
@@ -93,6 +93,29 @@ class ActionLogTest {
 
     assertThat(Files.readString(pipe)).contains(ActionLog.STARTED);
     assertThat(done).isEmpty();
+  }
+
+  @Test
+  @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aHaltThatWasAnsweredBeforeASlowDiskStillGetsItsOutcome() throws Exception {
+    Path pipe = hangingFile();
+
+    log(directory).record(wish("halt", true), () -> "halted", text -> text);
+
+    String written = "";
+    try (RandomAccessFile file = new RandomAccessFile(pipe.toFile(), "rw")) {
+      for (byte[] bytes = new byte[4096]; !written.contains("halted"); ) {
+        written += new String(bytes, 0, file.read(bytes), StandardCharsets.UTF_8);
+      }
+    }
+    assertThat(written).containsSubsequence(ActionLog.STARTED, "done");
+  }
+
+  /** Opening a pipe that nobody reads hangs. */
+  private Path hangingFile() throws IOException, InterruptedException {
+    Path pipe = directory.resolve(ActionLog.FILE);
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    return pipe;
   }
 
   private ActionLog log(Path where) {
