@@ -75,6 +75,20 @@ public final class GatewayVenue implements Venue {
     ask(client, new GatewayControl.Relist(symbol, instrument), timeout);
   }
 
+  /** One entry holds them all, so no day can open on a part of a split. */
+  @Override
+  public void relist(SymbolTable changes, Client client, Duration timeout) throws IOException {
+    TreeMap<Integer, Instrument> others = new TreeMap<>(changes.instruments());
+    if (others.size() < 2
+        || status(client, timeout).version() < GatewayControl.Relist.OTHERS_SINCE) {
+      Venue.super.relist(changes, client, timeout);
+      return;
+    }
+    int symbol = others.firstKey();
+    Instrument instrument = Objects.requireNonNull(others.remove(symbol));
+    ask(client, new GatewayControl.Relist(symbol, instrument, others), timeout);
+  }
+
   @Override
   public String whyTickersAreFixed() {
     return topology.hasListedFeed() ? "the feed handlers take their tickers from cluster.toml" : "";

@@ -6,7 +6,9 @@ import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.SymbolTable;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 
@@ -44,6 +46,25 @@ public interface Venue {
    */
   void relist(int symbol, Instrument instrument, Client client, Duration timeout)
       throws IOException;
+
+  /** Likewise for several. Unless a venue can take them as one, it takes them in their order. */
+  default void relist(SymbolTable changes, Client client, Duration timeout) throws IOException {
+    List<String> taken = new ArrayList<>();
+    for (Map.Entry<Integer, Instrument> one : changes.inOrder()) {
+      try {
+        relist(one.getKey(), one.getValue(), client, timeout);
+      } catch (BadInputException | IOException failure) {
+        if (taken.isEmpty()) {
+          throw failure;
+        }
+        throw new IOException(
+            "%s changed, but %s perhaps not, so give the same command again: %s"
+                .formatted(String.join(", ", taken), one.getValue().name(), failure.getMessage()),
+            failure);
+      }
+      taken.add(one.getValue().name());
+    }
+  }
 
   /** Returns why its tickers cannot change while it runs, or empty. */
   String whyTickersAreFixed();

@@ -292,7 +292,8 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who, l
       }
     }
     new Rollout(roster, who, steps(changed, after)).rehearse(0);
-    tellVenue(after.table().after(before.table().revision()).instruments());
+    venue.relist(
+        after.table().after(before.table().revision()), roster.operator::ask, roster.timeout);
     List<String> lines = changed.values().stream().map(done).toList();
     try {
       Relisting present = announce(changed);
@@ -305,25 +306,6 @@ public record Relisting(Roster roster, Venue venue, int closedDay, String who, l
               + " Not every strategy knows that yet, so give the same command again: "
               + failure.getMessage(),
           failure);
-    }
-  }
-
-  /** The venue takes one symbol at a time, in the order of their revisions. */
-  private void tellVenue(Map<Integer, Instrument> news) throws IOException {
-    List<String> taken = new ArrayList<>();
-    for (Map.Entry<Integer, Instrument> one : news.entrySet()) {
-      try {
-        venue.relist(one.getKey(), one.getValue(), roster.operator::ask, roster.timeout);
-      } catch (BadInputException | IOException failure) {
-        if (taken.isEmpty()) {
-          throw failure;
-        }
-        throw new IOException(
-            "%s changed, but %s perhaps not, so give the same command again: %s"
-                .formatted(String.join(", ", taken), one.getValue().name(), failure.getMessage()),
-            failure);
-      }
-      taken.add(one.getValue().name());
     }
   }
 

@@ -7,11 +7,9 @@ import dev.twinlane.gateway.GatewayControl;
 import dev.twinlane.gateway.GatewayControl.LoginStage;
 import dev.twinlane.gateway.state.order.Uncancelled;
 import dev.twinlane.io.Site;
-import dev.twinlane.log.MemberStatus;
 import dev.twinlane.node.admin.HaltMessage;
 import dev.twinlane.node.admin.HaltMessage.HaltStage;
 import dev.twinlane.wire.Entry.Halt;
-import dev.twinlane.wire.Instrument;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -20,36 +18,9 @@ import org.junit.jupiter.api.Test;
 
 /** What the answer to a logged halt says of the gateway. */
 class HaltAtAGatewayTest extends ScriptedNodes {
-  private static final MemberStatus MEMBER =
-      new MemberStatus(
-          0,
-          "",
-          0,
-          0,
-          0,
-          0,
-          0,
-          "",
-          List.of(),
-          false,
-          0,
-          0,
-          new MemberStatus.Growth(0, 0, 0, 0, 0),
-          List.of());
-
   @Override
   List<FixSettings> venues() {
-    return List.of(
-        new FixSettings(
-            "broker",
-            "localhost",
-            1,
-            false,
-            "VENUE",
-            List.of("A"),
-            List.of("DATA"),
-            1,
-            List.of(Instrument.named("AAA"))));
+    return GatewayStatuses.VENUES;
   }
 
   @BeforeEach
@@ -71,7 +42,7 @@ class HaltAtAGatewayTest extends ScriptedNodes {
         new GatewayControl.LoginStatus(
             0, "A", false, stage, holder.label(), "", 1, 1, 0, false, false, false);
     return new GatewayControl.Status(
-        MEMBER,
+        GatewayStatuses.MEMBER,
         true,
         0,
         1,
