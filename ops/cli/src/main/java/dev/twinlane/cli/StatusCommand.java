@@ -54,7 +54,7 @@ final class StatusCommand extends DeskCommand {
     } catch (IOException | UncheckedIOException e) {
       String reason = Failures.reason(e);
       return json
-          ? Response.json(new Response.Problem(reason, false)).text()
+          ? Response.json(new Response.Problem(reason)).text()
           : time + ": NO STATUS: " + reason + "\n";
     }
   }

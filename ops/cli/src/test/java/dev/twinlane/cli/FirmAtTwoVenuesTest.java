@@ -237,6 +237,22 @@ class FirmAtTwoVenuesTest {
     cluster.run(byPhone + "second").refused("give twinlane login restart b1 first");
     assertThat(cluster.run(byPhone + "first").succeeded()).contains("The key was known");
     cluster.run("adjust arb AAA=+1 --reason elsewhere").succeeded();
+
+    signalWorkers("STOP");
+    Outcome repeat = cluster.run(byPhone + "first");
+    signalWorkers("CONT");
+    assertThat(repeat.err()).contains("it may have been done");
+    assertThat(repeat.exitCode()).isOne();
+
+    // Its sockets stay open, and say nothing.
+    String freeze = "kill -STOP " + venues.get("a").pid();
+    assertThat(new ProcessBuilder("sh", "-c", freeze).start().waitFor()).isZero();
+    cluster.run("adjust arb AAA=+1 --reason statement").refused("would count twice");
+  }
+
+  private void signalWorkers(String signal) throws Exception {
+    cluster.signal("north.worker1", signal);
+    cluster.signal("south.worker1", signal);
   }
 
   private Void compare() throws Exception {

@@ -119,13 +119,31 @@ class LaneChangeTest {
               .leaveAt();
       operator.command(1, List.of(new LaneChange.Left(1, leaveAt, 2, "ann")), timeout);
     }
-    cluster.run("set mover --max-quantity 5").refused("between lanes");
-    cluster.run("adjust mover FIRST=+1 --reason why").refused("between lanes");
+    var set = start(cluster, "set mover --max-quantity 5 --timeout 10");
+    var adjust = start(cluster, "adjust mover FIRST=+1 --reason why --timeout 10");
+    var repeat = start(cluster, ADJUSTMENT + " --timeout 10");
+    var apply = start(cluster, "apply DIR/fleet.toml --prune --yes --timeout 10");
     cluster.run("pause move?").refused("lane");
     assertThat(cluster.run("flatten firm --yes").out()).contains("mover~1 is NOT KNOWN TO BE FLAT");
-    cluster.run("apply DIR/fleet.toml --prune --yes").refused("mover is between lanes");
+    set.get().refused("between lanes");
+    adjust.get().refused("between lanes");
+    apply.get().refused("mover is between lanes");
+    assertThat(repeat.get().err()).contains("may have been done");
+    assertThat(repeat.get().exitCode()).isOne();
+
     cluster.start(NODE, "north.desk");
-    cluster.await("show mover", "north.desk");
+    var signal = start(cluster, "signal mover go=1 --timeout 120");
+    var change = start(cluster, "set mover --max-quantity 900 --timeout 120");
+    assertThat(signal.get().succeeded()).contains("mover heard signal");
+    assertThat(change.get().succeeded()).contains("mover has the new settings");
+    assertThat(
+            Files.readString(cluster.output("north.log"))
+                + Files.readString(cluster.output("south.log")))
+        .contains("change 1 (REVISE) by north.desk");
+  }
+
+  private static CompletableFuture<Outcome> start(LocalCluster cluster, String line) {
+    return CompletableFuture.supplyAsync(() -> cluster.run(line), work -> new Thread(work).start());
   }
 
   private static void retiresAwayFromHome(LocalCluster cluster) throws Exception {
@@ -158,8 +176,7 @@ class LaneChangeTest {
     try (Operator operator = new Operator(directory)) {
       operator.command(0, List.of(new LaneChange.Leave(0, 1, "ann")), Duration.ofSeconds(60));
     }
-    var signal =
-        CompletableFuture.supplyAsync(() -> cluster.run("signal mover go=1 --timeout 120"));
+    var signal = start(cluster, "signal mover go=1 --timeout 120");
     cluster.run("move mover --lane 1").succeeded();
 
     assertThat(signal.get().succeeded()).contains("heard signal 3");

@@ -4,6 +4,7 @@ import dev.twinlane.admin.audit.Audit;
 import dev.twinlane.admin.audit.Filter;
 import dev.twinlane.admin.audit.LiveLanes;
 import dev.twinlane.admin.audit.OrderStream;
+import dev.twinlane.admin.client.MoveWait;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.client.SymbolNames;
@@ -129,6 +130,16 @@ public final class Desk implements AutoCloseable {
     boolean known =
         last.health().strategies().stream().anyMatch(one -> one.name().equals(strategy));
     return (known ? last : views.fresh()).strategy(strategy, config().topology());
+  }
+
+  /** Likewise, but waits for a strategy that is between lanes. */
+  Health.StrategyHealth whereabouts(String strategy, Duration timeout) throws IOException {
+    try {
+      return whereabouts(strategy);
+    } catch (IOException notYet) {
+      Survey unused = MoveWait.UNTIL_ARRIVED.await(operator, survey(), strategy::equals, timeout);
+      return whereabouts(strategy);
+    }
   }
 
   /** Returns what the nodes say now. It does not wait for those that are known to be silent. */

@@ -185,7 +185,7 @@ public record FleetRoutes(Desk desk) {
   }
 
   private Reply restraints(Request request) throws IOException {
-    List<String> all = Steering.restraintsOf(roster(0).select(request.text("strategy")));
+    List<String> all = Steering.restraintsOf(roster(0).selectSettled(request.text("strategy")));
     return new Reply(new Restraints(all), () -> all, true);
   }
 
@@ -269,7 +269,7 @@ public record FleetRoutes(Desk desk) {
 
   /** For a request that may name a symbol which has only just been listed. */
   Roster freshRoster(int timeoutSeconds) {
-    desk.knownSymbols().fresh();
+    desk.knownSymbols().fresh(Timeouts.of(timeoutSeconds, 30));
     return roster(timeoutSeconds);
   }
 

@@ -95,17 +95,17 @@ public record ManualRoutes(Desk desk) {
             Cancel.class,
             (body, user) -> reply(control(user, body).cancel(body.orderId))),
         Route.action("/api/flatten", Flatten.class, this::flatten),
-        Route.action(
-            "/api/adjust",
-            Adjust.class,
-            (body, user) ->
-                reply(
-                    control(user, body)
-                        .adjust(
-                            body.strategy,
-                            Tickers.checked(desk, body.symbol),
-                            body.shares,
-                            body.price))));
+        Route.action("/api/adjust", Adjust.class, this::adjust));
+  }
+
+  private Reply adjust(Adjust body, String user) throws IOException {
+    String symbol = ticker(body.symbol, body);
+    return reply(control(user, body).adjust(body.strategy, symbol, body.shares, body.price));
+  }
+
+  private String ticker(String given, Keyed body) throws IOException {
+    desk.knownSymbols().requireHeard(Timeouts.of(body.timeoutSeconds(), 30));
+    return Tickers.checked(desk, given);
   }
 
   private Reply order(Order body, String user) throws IOException {
@@ -119,7 +119,7 @@ public record ManualRoutes(Desk desk) {
         new ManualControl.Terms(
             side.equals("buy") ? Side.BUY : Side.SELL,
             body.quantity,
-            Tickers.checked(desk, body.symbol),
+            ticker(body.symbol, body),
             body.limit,
             body.immediate,
             side.equals("short"));

@@ -2,11 +2,10 @@ package dev.twinlane.desk;
 
 import dev.twinlane.admin.client.LaneMove;
 import dev.twinlane.admin.client.LaneMover;
+import dev.twinlane.admin.client.MoveWait;
 import dev.twinlane.admin.health.Health;
-import dev.twinlane.admin.health.StrategyState;
 import dev.twinlane.host.Failures;
 import dev.twinlane.node.admin.LaneChangeMessage;
-import dev.twinlane.wire.LaneChange;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -47,12 +46,7 @@ final class MoveWatch implements AutoCloseable {
 
   private void look() {
     List<Health.StrategyHealth> leaving =
-        desk.views().last().health().strategies().stream()
-            .filter(
-                one ->
-                    one.state() != StrategyState.RETIRED
-                        && !one.name().equals(LaneChange.nameIn(one.name())))
-            .toList();
+        MoveWait.leaving(desk.views().last().health().strategies());
     looks.keySet().retainAll(leaving.stream().map(Health.StrategyHealth::number).toList());
     for (Health.StrategyHealth one : leaving) {
       int count = looks.merge(one.number(), 1, Integer::sum);

@@ -19,7 +19,7 @@ record SignalDelivery(Desk desk, Duration timeout) {
 
   Logged publish(SignalRoutes.Batch given, String user) throws IOException {
     long endNs = System.nanoTime() + timeout.toNanos();
-    Health.StrategyHealth strategy = desk.whereabouts(given.strategy());
+    Health.StrategyHealth strategy = desk.whereabouts(given.strategy(), timeout);
     while (true) {
       var batch =
           new SignalBatch(

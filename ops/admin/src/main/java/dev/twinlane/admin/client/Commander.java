@@ -1,5 +1,6 @@
 package dev.twinlane.admin.client;
 
+import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.AdminMessage;
 import dev.twinlane.node.lane.state.Decision;
@@ -69,7 +70,7 @@ public record Commander(Operator operator, Duration timeout, long idInAllLanes) 
     if (tried) {
       tryOut(byLane, seen);
     }
-    inLanes(byLane, (lane, entries) -> send(lane, entries, seen.position(lane), false));
+    inLanes(byLane, (lane, entries) -> send(lane, entries, seen, false));
   }
 
   /**
@@ -100,7 +101,7 @@ public record Commander(Operator operator, Duration timeout, long idInAllLanes) 
     byLane.forEach(
         (lane, entries) -> {
           if (!progress.hasStopped()) {
-            progress.attempt(List.of(lane), () -> send(lane, entries, seen.position(lane), false));
+            progress.attempt(List.of(lane), () -> send(lane, entries, seen, false));
           }
         });
     if (progress.wasRefused()) {
@@ -119,7 +120,7 @@ public record Commander(Operator operator, Duration timeout, long idInAllLanes) 
         byLane.entrySet(),
         byLane.size(),
         lane -> {
-          send(lane.getKey(), lane.getValue(), seen.position(lane.getKey()), true);
+          send(lane.getKey(), lane.getValue(), seen, true);
           return lane;
         });
   }
@@ -145,6 +146,18 @@ public record Commander(Operator operator, Duration timeout, long idInAllLanes) 
             progress.attempt(
                 List.of(lane.getKey()), () -> call.make(lane.getKey(), lane.getValue())));
     progress.requireWhole();
+  }
+
+  /** A leader takes a lane that was silent for one of which nothing was seen. */
+  private void send(int lane, List<Entry> entries, LogSeen seen, boolean trial) throws IOException {
+    try {
+      send(lane, entries, seen.position(lane), trial);
+    } catch (BadInputException refused) {
+      if (Failures.reason(refused).endsWith(AdminMessage.Command.LOOK_AGAIN)) {
+        seen.requireHeard(lane);
+      }
+      throw refused;
+    }
   }
 
   void send(int lane, List<Entry> entries, long seen, boolean trial) throws IOException {

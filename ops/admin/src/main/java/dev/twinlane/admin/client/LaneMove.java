@@ -210,24 +210,35 @@ public final class LaneMove {
     // A symbol may have changed while it was frozen. If that faults it, the next try does without.
     Map<Integer, Instrument> terms = new HashMap<>(cluster.symbols().instruments());
     Passage now = passage(to, old.crossing().successor());
-    while (!now.saved() || now.description().pending() || hasLuggage(now)) {
+    while (!now.saved() || now.description().pending() || hasLuggage(now.description())) {
       if (now.saved() && !now.description().pending()) {
-        Deployment detached =
-            now.description()
-                .deployment()
-                .with(
-                    draft -> {
-                      draft.data.remove(SavedState.DATA_SET);
-                      draft.describeSymbols(symbol -> Optional.ofNullable(terms.remove(symbol)));
-                    });
-        cluster.command(
-            to,
-            new Entry.Change(
-                Entry.Change.Action.REVISE, detached, now.description().changes() + 1, user),
-            false);
+        detach(now.description(), terms);
       }
       cluster.await("both replicas of " + name + " to run in lane " + to);
       now = passage(to, old.crossing().successor());
+    }
+  }
+
+  /** Takes off the luggage, and uses up the terms. A pause or another run may come first. */
+  private void detach(DeployMessage.Description now, Map<Integer, Instrument> terms)
+      throws IOException {
+    Deployment detached =
+        now.deployment()
+            .with(
+                draft -> {
+                  draft.data.remove(SavedState.DATA_SET);
+                  draft.describeSymbols(symbol -> Optional.ofNullable(terms.get(symbol)));
+                });
+    try {
+      cluster.command(
+          to,
+          new Entry.Change(Entry.Change.Action.REVISE, detached, now.changes() + 1, user),
+          false);
+      terms.clear();
+    } catch (BadInputException refused) {
+      if (passage(to, detached.strategy()).description().changes() == now.changes()) {
+        throw refused;
+      }
     }
   }
 
@@ -242,8 +253,9 @@ public final class LaneMove {
     }
   }
 
-  private static boolean hasLuggage(Passage passage) {
-    return passage.description().deployment().data().containsKey(SavedState.DATA_SET);
+  /** Returns whether a strategy still names the state that it has brought along. */
+  static boolean hasLuggage(DeployMessage.Description strategy) {
+    return strategy.deployment().data().containsKey(SavedState.DATA_SET);
   }
 
   private void leaveFor(int lane) throws IOException {

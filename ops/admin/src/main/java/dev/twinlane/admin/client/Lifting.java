@@ -4,6 +4,7 @@ import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.StatusMessage.LaneStatus;
 import dev.twinlane.node.admin.StatusMessage.StrategyStatus;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.LaneChange;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -58,6 +59,9 @@ public record Lifting(Map<String, List<String>> lifted, Map<String, List<String>
     } else if (!ids.isEmpty() && before.stream().noneMatch(one -> ids.contains(one.halt.id()))) {
       throw new BadInputException(
           "no such halt stands: " + String.join(", ", wish.halts) + "; twinlane status lists them");
+    }
+    for (Held one : ids.isEmpty() ? before : List.<Held>of()) {
+      wish.seen.requireHeard(one.lane);
     }
     for (int lane = 0; lane < lanes; lane++) {
       if (all || before.get(0).lane == lane) {
@@ -122,7 +126,14 @@ public record Lifting(Map<String, List<String>> lifted, Map<String, List<String>
 
   private static Stream<StrategyStatus> named(Survey survey, int lane, String strategy) {
     return survey.lane(lane).orElseThrow().strategies().stream()
-        .filter(one -> strategy.equals(Entry.Halt.ALL) || one.name().equals(strategy));
+        .filter(
+            one ->
+                strategy.equals(Entry.Halt.ALL) ? !hasVacated(one) : one.name().equals(strategy));
+  }
+
+  /** A strategy that has changed lanes leaves a retired record behind, which is no strategy. */
+  private static boolean hasVacated(StrategyStatus one) {
+    return one.stopped().equals("retired") && !LaneChange.nameIn(one.name()).equals(one.name());
   }
 
   private static List<Held> held(Survey survey, int lanes, String strategy) {

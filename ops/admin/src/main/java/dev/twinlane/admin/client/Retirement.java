@@ -25,7 +25,7 @@ public record Retirement(StrategyClient client, Operator operator) {
       throws IOException {
     DeployMessage.Description now = client.describeLatest();
     if (!now.deployment().retired()) {
-      seen.requireSeen(now);
+      client.requireSeen(seen, now);
       Deployment retired = now.deployment().with(Draft::retire);
       now =
           keepPositions

@@ -255,6 +255,13 @@ public final class StrategyClient {
     return after;
   }
 
+  /** Throws if it was deployed or changed since. The end of a change of lanes does not count. */
+  public void requireSeen(LogSeen seen, DeployMessage.Description now) throws IOException {
+    if (!seen.covers(now) && !new Passages(operator, timeout).hasOnlyMoved(now, seen)) {
+      seen.requireSeen(now);
+    }
+  }
+
   /** Halts a suspended strategy, and has both replicas go on from the one at {@code site}. */
   public void adopt(Site site, String who) throws IOException {
     String name = describeLatest().deployment().name();
@@ -298,7 +305,7 @@ public final class StrategyClient {
     if (!now.paused() && !needsReset(books)) {
       return now;
     }
-    seen.requireSeen(now);
+    requireSeen(seen, now);
     if (!books.problem().isEmpty() && !shown.contains(StrategyState.FAULTED.label())) {
       throw new BadInputException(
           name

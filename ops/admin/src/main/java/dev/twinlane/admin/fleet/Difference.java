@@ -1,5 +1,6 @@
 package dev.twinlane.admin.fleet;
 
+import dev.twinlane.admin.client.MoveWait;
 import dev.twinlane.admin.client.SymbolNames;
 import dev.twinlane.admin.health.Health;
 import dev.twinlane.io.BadInputException;
@@ -34,6 +35,7 @@ record Difference(
    */
   static Difference of(Roster roster, List<Spec> specs, boolean deployOnly) throws IOException {
     Set<String> names = check(specs, roster.symbols);
+    roster.awaitMoves(MoveWait.UNTIL_ENDED, names::contains);
     List<Health.StrategyHealth> all = roster.all();
     List<Health.StrategyHealth> listed = roster.goingBy(names);
     for (Health.StrategyHealth one : listed) {

@@ -11,13 +11,15 @@ import dev.twinlane.admin.health.Health;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.wire.Deployment;
+import dev.twinlane.wire.LimitEntry;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -132,7 +134,10 @@ public record Fleet(Roster roster, LogSeen seen, String who) {
     Difference difference = Difference.of(roster, target.strategies, false);
     List<Health.StrategyHealth> leaving = target.prune ? difference.unlisted() : List.of();
     requireSeen(difference.steps());
-    roster.describe(leaving).forEach(seen::requireSeen);
+    List<DeployMessage.Description> described = roster.describe(leaving);
+    for (int i = 0; i < leaving.size(); i++) {
+      roster.client(leaving.get(i)).requireSeen(seen, described.get(i));
+    }
     Parallel.map(leaving, roster::requireFlat);
     GroupChange groups = target.groups == null ? null : GroupChange.toward(roster, target);
     Rollout rollout = rehearsed(difference, dataBytes);
@@ -158,7 +163,7 @@ public record Fleet(Roster roster, LogSeen seen, String who) {
     }
 
     if (groups != null && loosens) {
-      LogSeen now = LogSeen.now(roster.operator);
+      LogSeen now = LogSeen.whenHeard(roster.operator, LimitEntry.Policy.LANE, roster.timeout);
       GroupChange rest = GroupChange.toward(roster, target);
       outcomes.add(rest.commit(rest.follows(groups) ? now : seen, who));
     }
@@ -170,7 +175,7 @@ public record Fleet(Roster roster, LogSeen seen, String who) {
     Map<Boolean, List<Step>> byIdle =
         steps(edit).stream().collect(Collectors.partitioningBy(Step::changesNothing));
     requireSeen(byIdle.getOrDefault(false, List.of()));
-    byIdle.getOrDefault(false, List.of()).forEach(this::requireFillsRead);
+    requireFillsRead(byIdle.getOrDefault(false, List.of()));
     Rollout rollout =
         new Rollout(roster, who, byIdle.getOrDefault(false, List.of())).erasing(edit.clearOthers());
     List<Outcome> outcomes = new ArrayList<>(List.of(rollout.rehearse(dataBytes)));
@@ -188,23 +193,41 @@ public record Fleet(Roster roster, LogSeen seen, String who) {
     return Outcome.join(outcomes);
   }
 
-  private void requireFillsRead(Step step) {
-    if (step.action().setsPositions()) {
-      Deployment next = step.next();
-      int[] symbols =
-          step.action().setsOnlyNamedPositions()
-              ? next.carried().stream().mapToInt(Deployment.Carried::symbol).toArray()
-              : next.symbols();
-      Optional<String> obstacle = roster.unreadFills().againstCorrection(symbols);
-      if (obstacle.isPresent()) {
-        throw new BadInputException(step.name() + " is unchanged, since " + obstacle.get());
+  private void requireFillsRead(List<Step> steps) throws IOException {
+    List<Step> setting = steps.stream().filter(step -> step.action().setsPositions()).toList();
+    if (setting.isEmpty()) {
+      return;
+    }
+    int[] symbols = setting.stream().flatMapToInt(Fleet::symbolsSet).toArray();
+    String obstacle = roster.unreadFills().againstCorrection(symbols).orElse(null);
+    if (obstacle == null) {
+      return;
+    }
+    for (Step step : setting) {
+      // This may be the repeat of a command whose answer was unsure.
+      if (!step.differsFromLog() || Objects.requireNonNull(step.before()).pending()) {
+        throw new IOException(
+            "an earlier command may have set these positions of %s. They are not set again, since %s"
+                .formatted(step.name(), obstacle));
       }
     }
+    String whose = setting.size() == 1 ? setting.get(0).name() : "each strategy";
+    throw new BadInputException(whose + " is unchanged, since " + obstacle);
+  }
+
+  private static IntStream symbolsSet(Step step) {
+    return step.action().setsOnlyNamedPositions()
+        ? step.next().carried().stream().mapToInt(Deployment.Carried::symbol)
+        : Arrays.stream(step.next().symbols());
   }
 
   /** From here on, the leader refuses a change that another has come before. */
-  private void requireSeen(List<Step> steps) {
-    steps.stream().map(Step::before).filter(Objects::nonNull).forEach(seen::requireSeen);
+  private void requireSeen(List<Step> steps) throws IOException {
+    for (Step step : steps) {
+      if (step.before() != null) {
+        roster.client(step).requireSeen(seen, step.before());
+      }
+    }
   }
 
   private Outcome roll(Difference difference, long dataBytes) throws IOException {
@@ -220,7 +243,7 @@ public record Fleet(Roster roster, LogSeen seen, String who) {
   }
 
   private List<Step> steps(Edit edit) throws IOException {
-    List<Health.StrategyHealth> chosen = roster.select(edit.strategy());
+    List<Health.StrategyHealth> chosen = roster.selectSettled(edit.strategy());
     List<DeployMessage.Description> described = roster.describe(chosen);
     List<Step> steps = new ArrayList<>();
     for (int i = 0; i < chosen.size(); i++) {

@@ -157,7 +157,10 @@ public final class GroupStanding {
     return new LogSeen(lanes.stream().map(LimitMessage.View::position).toList());
   }
 
-  void requireSeen(LogSeen seen) {
+  void requireSeen(LogSeen seen) throws IOException {
+    if (deciding().policyAt() > 0) {
+      seen.requireHeard(LimitEntry.Policy.LANE);
+    }
     PolicyCheck.requireSeen(policy, deciding().policyAt() <= seen.position(LimitEntry.Policy.LANE));
   }
 

@@ -6,13 +6,16 @@ import dev.twinlane.admin.client.ReplicaClient;
 import dev.twinlane.admin.health.Health.StrategyHealth;
 import dev.twinlane.api.Side;
 import dev.twinlane.engine.orders.ManualResult;
+import dev.twinlane.engine.orders.Verdict;
 import dev.twinlane.engine.orders.Verdict.Fate;
 import dev.twinlane.engine.sandbox.StrategyCode;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.BooksMessage;
+import dev.twinlane.node.lane.state.ManualKeys;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
+import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.ManualEntry;
 import dev.twinlane.wire.OrderIds;
 import java.io.IOException;
@@ -23,6 +26,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
@@ -74,7 +78,6 @@ public final class ManualControl {
   private final Locator locator;
   private final Asker asker;
   private final Map<Integer, Long> keysByLane = new ConcurrentHashMap<>();
-  private final long startNs = System.nanoTime();
 
   public ManualControl(Roster roster, Locator locator, Asker asker) {
     if (!asker.key.matches("\\P{C}{1,64}") || asker.key.isBlank()) {
@@ -87,7 +90,7 @@ public final class ManualControl {
   }
 
   public Answer order(String name, Terms terms) throws IOException {
-    StrategyHealth one = roster.named(name);
+    StrategyHealth one = named(name);
     int symbol = roster.symbols.number("symbol", terms.symbol);
     long price = price(symbol, terms.limit);
     boolean atOnce = terms.immediate || price == 0;
@@ -143,7 +146,7 @@ public final class ManualControl {
 
   public Answer adjust(String name, String symbolName, long shares, @Nullable BigDecimal at)
       throws IOException {
-    StrategyHealth one = roster.named(name);
+    StrategyHealth one = named(name);
     int symbol = roster.symbols.number("symbol", symbolName);
     long price = price(symbol, at);
     Function<ManualEntry.Request, ManualEntry> terms =
@@ -151,8 +154,8 @@ public final class ManualControl {
     UnreadFills unread = roster.unreadFills();
     Optional<String> obstacle =
         at == null ? unread.againstCorrection(symbol) : unread.againstTrade(symbol);
-    if (obstacle.isPresent() && !isKnown(one, terms)) {
-      throw new BadInputException(name + " is not adjusted now, since " + obstacle.get());
+    if (obstacle.isPresent()) {
+      requireRepeat(one, terms, name + " is not adjusted now, since " + obstacle.get());
     }
     Carried carried = carryOut(one, terms, fate -> false);
     ManualResult result = carried.result;
@@ -163,14 +166,49 @@ public final class ManualControl {
     return answer(carried, text, true, null);
   }
 
-  /** Returns whether a replica in reach has had this request, whose repeat then does nothing. */
-  private boolean isKnown(StrategyHealth one, Function<ManualEntry.Request, ManualEntry> terms) {
+  /** Refuses a request, unless its key is logged. Its repeat then does nothing but answer. */
+  private void requireRepeat(
+      StrategyHealth one, Function<ManualEntry.Request, ManualEntry> terms, String refusal)
+      throws IOException {
+    if (!mayBeLogged(one)) {
+      throw new BadInputException(refusal);
+    }
     try {
       await(one, terms, result -> false, Duration.ZERO);
-      return true;
-    } catch (IOException none) {
-      return false;
+    } catch (IOException silent) {
+      throw unsure("no replica says what came of an earlier try, and " + refusal, silent);
     }
+  }
+
+  private StrategyHealth named(String name) throws IOException {
+    try {
+      return roster.named(name);
+    } catch (BadInputException none) {
+      for (StrategyHealth betweenLanes : roster.goingBy(Set.of(name))) {
+        requireUnlogged(betweenLanes, none);
+      }
+      throw none;
+    }
+  }
+
+  /** A refusal says that nothing was done, so it is not for the repeat of a logged request. */
+  private void requireUnlogged(StrategyHealth one, BadInputException refused) throws IOException {
+    if (mayBeLogged(one)) {
+      throw unsure(Failures.reason(refused), refused);
+    }
+  }
+
+  private boolean mayBeLogged(StrategyHealth one) throws IOException {
+    return formerRequests().mayHave(one.lane(), one.number(), List.of(key(one), keyOf(asker.who)));
+  }
+
+  private FormerRequests formerRequests() {
+    return new FormerRequests(roster.operator, roster.timeout);
+  }
+
+  private static IOException unsure(String why, Exception cause) {
+    return new IOException(
+        "it may have been done, so repeat it only with the same key: " + why, cause);
   }
 
   private Carried carryOut(
@@ -184,23 +222,25 @@ public final class ManualControl {
     try {
       roster.operator.command(one.lane(), List.of(entry), roster.timeout);
       result = await(one, terms, now -> unfinished.test(now.verdict().fate()), roster.timeout);
-    } catch (IOException unsure) {
-      throw new IOException(
-          "it may have been done, so repeat it only with the same key: " + Failures.reason(unsure),
-          unsure);
+    } catch (BadInputException refused) {
+      if (Failures.reason(refused).contains(LaneChange.ON_ITS_WAY)) {
+        requireUnlogged(one, refused);
+      }
+      throw finalIfSpent(one, refused);
+    } catch (IOException silent) {
+      throw unsure(Failures.reason(silent), silent);
     }
     boolean repeat = isRepeat(one, result);
     Optional<FormerRequests.Found> former =
         result.verdict().fate() == Fate.FORGOTTEN
-            ? new FormerRequests(roster.operator, roster.timeout)
-                .find(one.lane(), one.number(), key(one))
+            ? formerRequests().find(one.lane(), one.number(), key(one))
             : Optional.empty();
     result = former.map(FormerRequests.Found::result).orElse(result);
     if (result.verdict().fate() == Fate.FORGOTTEN) {
       // A refusal would tell the caller that nothing was ever done, and invite a second order.
       throw new IOException(ManualText.obstacle(result.verdict()));
     } else if (ManualText.isRefusal(result.verdict())) {
-      throw new BadInputException(
+      throw new SpentKeyException(
           "nothing was done for "
               + one.name()
               + ": "
@@ -208,6 +248,22 @@ public final class ManualControl {
               + (repeat ? "; that was when this key was first used" : ""));
     }
     return new Carried(result, repeat, former.map(FormerRequests.Found::deployment));
+  }
+
+  /** The key may belong to an earlier try with other terms, which the strategy has refused. */
+  private BadInputException finalIfSpent(StrategyHealth one, BadInputException refused) {
+    if (!Failures.reason(refused).contains(ManualKeys.TAKEN)) {
+      return refused;
+    }
+    try {
+      Verdict verdict = resultOfKey(one, LAST_LOOK).verdict();
+      return ManualText.isRefusal(verdict)
+          ? new SpentKeyException(
+              Failures.reason(refused) + ", which did nothing: " + ManualText.obstacle(verdict))
+          : refused;
+    } catch (IOException unknown) {
+      return refused;
+    }
   }
 
   /** Makes an entry that bears the present log time. */
@@ -218,7 +274,7 @@ public final class ManualControl {
             one.number(),
             asker.who,
             asker.reason.strip(),
-            roster.led(one.lane()).timeNs() + System.nanoTime() - startNs,
+            roster.timeNs(one.lane()),
             key(one),
             digest(terms),
             key(one) == keyOf(asker.who) ? 0 : keyOf(asker.who)));
@@ -241,20 +297,23 @@ public final class ManualControl {
     long endNs = System.nanoTime() + patience.toNanos();
     while (true) {
       Duration left = Duration.ofNanos(Math.max(LAST_LOOK.toNanos(), endNs - System.nanoTime()));
-      ManualResult result =
-          new ReplicaClient(roster.operator, () -> locator.find(one.name()), left)
-              .ask(
-                  new BooksMessage.GetManual(one.number(), key(one)),
-                  BooksMessage.Manual.class,
-                  answer -> ManualText.refusalByState(answer.result().verdict()))
-              .result();
+      ManualResult result = resultOfKey(one, left);
       if (result.digest() != digest(terms)) {
-        throw new BadInputException("the key " + asker.key + " was used for another request");
+        throw new BadInputException("the key " + asker.key + " " + ManualKeys.TAKEN);
       } else if (!unfinished.test(result) || System.nanoTime() - endNs >= 0) {
         return result;
       }
       LockSupport.parkNanos(LOOK_AGAIN_NS);
     }
+  }
+
+  private ManualResult resultOfKey(StrategyHealth one, Duration timeout) throws IOException {
+    return new ReplicaClient(roster.operator, () -> locator.find(one.name()), timeout)
+        .ask(
+            new BooksMessage.GetManual(one.number(), key(one)),
+            BooksMessage.Manual.class,
+            answer -> ManualText.refusalByState(answer.result().verdict()))
+        .result();
   }
 
   private static Answer answer(

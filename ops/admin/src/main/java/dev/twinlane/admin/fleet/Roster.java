@@ -1,6 +1,7 @@
 package dev.twinlane.admin.fleet;
 
 import dev.twinlane.admin.client.LogSeen;
+import dev.twinlane.admin.client.MoveWait;
 import dev.twinlane.admin.client.Operator;
 import dev.twinlane.admin.client.Parallel;
 import dev.twinlane.admin.client.StrategyClient;
@@ -12,6 +13,7 @@ import dev.twinlane.admin.placement.Layout;
 import dev.twinlane.io.BadInputException;
 import dev.twinlane.node.admin.DeployMessage;
 import dev.twinlane.node.admin.StatusMessage;
+import dev.twinlane.server.GatewayVenue;
 import dev.twinlane.wire.LaneChange;
 import dev.twinlane.wire.NamePatterns;
 import dev.twinlane.wire.OrderIds;
@@ -22,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -42,6 +45,7 @@ public final class Roster {
   private final Set<String> gaps = new TreeSet<>();
   private final Map<Integer, Survey> ledSurveys = new ConcurrentHashMap<>();
   private Survey survey;
+  private long surveyedNs = System.nanoTime();
 
   public Roster(Operator operator, Survey survey, SymbolNames symbols, Duration timeout) {
     this.operator = operator;
@@ -54,10 +58,25 @@ public final class Roster {
   /** Returns the strategies of all lanes, once each has a leader. A part could mislead. */
   List<Health.StrategyHealth> all() throws IOException {
     if (!survey.isLed(operator.config().topology().lanes())) {
-      survey = operator.surveyWhenLed(timeout);
-      suspensions.note(survey);
+      take(operator.surveyWhenLed(timeout));
     }
     return known();
+  }
+
+  private void take(Survey later) {
+    survey = later;
+    surveyedNs = System.nanoTime();
+    suspensions.note(later);
+  }
+
+  /** Waits for the changes of lanes of some strategies, but no longer than the timeout. */
+  void awaitMoves(MoveWait wait, Predicate<String> names) throws IOException {
+    Survey later = wait.await(operator, survey, names, timeout);
+    if (!later.equals(survey)) {
+      take(later);
+      leaders.clear();
+      ledSurveys.clear();
+    }
   }
 
   /** Returns how far the strategies of {@link #all} show the log. */
@@ -67,7 +86,13 @@ public final class Roster {
   }
 
   UnreadFills unreadFills() {
-    return UnreadFills.in(survey);
+    GatewayVenue gateway = operator.config().gateway().orElse(null);
+    return new UnreadFills(
+        () ->
+            gateway == null
+                ? Optional.empty()
+                : Optional.of(gateway.status(operator::ask, timeout)),
+        timeout);
   }
 
   GroupStanding groups() throws IOException {
@@ -88,12 +113,25 @@ public final class Roster {
     return Layout.of(operator.config(), survey);
   }
 
+  /** Like {@link #select}, for a command that changes them. It waits for their moves to end. */
+  public List<Health.StrategyHealth> selectSettled(String selection) throws IOException {
+    List<String> wishes = wishes(selection);
+    awaitMoves(
+        MoveWait.UNTIL_ENDED,
+        name -> wishes.stream().anyMatch(wish -> NamePatterns.matches(name, wish)));
+    return select(selection);
+  }
+
+  private static List<String> wishes(String selection) {
+    return Arrays.stream(selection.split(",", -1)).map(String::strip).toList();
+  }
+
   /**
    * Returns the strategies that some names or patterns select. In a pattern, * stands for any text
    * and ? for one character, and retired strategies are passed over.
    */
   public List<Health.StrategyHealth> select(String selection) throws IOException {
-    List<String> wishes = Arrays.stream(selection.split(",", -1)).map(String::strip).toList();
+    List<String> wishes = wishes(selection);
     List<Health.StrategyHealth> among = known();
     if (!namesOf(among).containsAll(wishes)) {
       among = all();
@@ -134,8 +172,9 @@ public final class Roster {
     return listed.contains(own) ? one.name() : own;
   }
 
-  /** Returns the one strategy of a name. */
+  /** Returns the one strategy of a name, once it is in a lane. */
   Health.StrategyHealth named(String name) throws IOException {
+    awaitMoves(MoveWait.UNTIL_ARRIVED, name::equals);
     return find(one -> one.name().equals(name), () -> whyNone(name));
   }
 
@@ -173,6 +212,11 @@ public final class Roster {
     return found
         .lane(lane)
         .orElseThrow(() -> new IOException("no log node of lane " + lane + " answers"));
+  }
+
+  /** Returns a lane's present log time. */
+  long timeNs(int lane) throws IOException {
+    return led(lane).timeNs() + System.nanoTime() - surveyedNs;
   }
 
   static boolean isLive(Health.StrategyHealth strategy) {

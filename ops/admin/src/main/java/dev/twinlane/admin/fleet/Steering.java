@@ -33,7 +33,7 @@ public record Steering(Roster roster, LogSeen seen, String who) {
           DeployMessage.Description now = client.describeLatest();
           // Even over a pause, so that a resume which has not seen this one cannot end it.
           if (!now.paused() || !now.deployment().retired()) {
-            now = client.change(now, Entry.Change.Action.PAUSE, now.deployment(), who);
+            now = pause(client, now);
           }
           if (!cancelOrders) {
             return () -> Outcome.of(one.name() + " is paused.");
@@ -42,6 +42,20 @@ public record Steering(Roster roster, LogSeen seen, String who) {
               client.changeFurther(now, Entry.Change.Action.CANCEL_ORDERS, now.deployment(), who);
           return () -> awaitCancels(one, client, cancelling);
         });
+  }
+
+  /** A pause undoes nothing, so it follows a change that has taken its number. */
+  private DeployMessage.Description pause(StrategyClient client, DeployMessage.Description before)
+      throws IOException {
+    try {
+      return client.change(before, Entry.Change.Action.PAUSE, before.deployment(), who);
+    } catch (BadInputException refused) {
+      DeployMessage.Description now = client.describeLatest();
+      if (now.changes() <= before.changes()) {
+        throw refused;
+      }
+      return pause(client, now);
+    }
   }
 
   private Outcome awaitCancels(
@@ -60,7 +74,7 @@ public record Steering(Roster roster, LogSeen seen, String who) {
   /** {@code shown} lists the restraints that the operator saw. */
   public Outcome resume(String selection, List<String> shown) throws IOException {
     return each(
-        roster.select(selection),
+        roster.selectSettled(selection),
         false,
         (one, client) -> {
           DeployMessage.Description now = client.resume(seen, shownFor(one, shown), who);
@@ -108,7 +122,7 @@ public record Steering(Roster roster, LogSeen seen, String who) {
   }
 
   public Outcome retire(String selection, boolean keepPositions) throws IOException {
-    List<Health.StrategyHealth> chosen = roster.select(selection);
+    List<Health.StrategyHealth> chosen = roster.selectSettled(selection);
     if (!keepPositions) {
       Parallel.map(chosen.stream().filter(Roster::isLive).toList(), roster::requireFlat);
     }

@@ -38,10 +38,17 @@ public record Response(
    * The body of every answer but a 200. A route may add keys.
    *
    * @param notStarted whether the desk failed before it began an action, which another may do
+   * @param keySpent whether no try with the request's key has done anything, or ever will
    */
   @JsonIgnoreProperties(ignoreUnknown = true)
   public record Problem(
-      String error, @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean notStarted) {}
+      String error,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean notStarted,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean keySpent) {
+    public Problem(String error) {
+      this(error, false, false);
+    }
+  }
 
   public static Response json(Object value) throws IOException {
     return ofAnySize(JSON, out -> Json.write(value, false, out), true);
@@ -71,11 +78,15 @@ public record Response(
   }
 
   public static Response problem(int status, String reason) throws IOException {
-    return of(status, JSON, Json.compact(new Problem(reason, false)), false);
+    return of(status, JSON, Json.compact(new Problem(reason)), false);
   }
 
   public static Response notStarted(String reason) throws IOException {
-    return of(503, JSON, Json.compact(new Problem(reason, true)), false);
+    return of(503, JSON, Json.compact(new Problem(reason, true, false)), false);
+  }
+
+  static Response keySpent(String reason) throws IOException {
+    return of(400, JSON, Json.compact(new Problem(reason, false, true)), false);
   }
 
   /** Returns the whole body. */

@@ -2,6 +2,7 @@ package dev.twinlane.desk.http;
 
 import dev.twinlane.admin.client.Effects;
 import dev.twinlane.admin.client.Users;
+import dev.twinlane.admin.fleet.SpentKeyException;
 import dev.twinlane.host.Failures;
 import dev.twinlane.io.BadInputException;
 import java.io.IOException;
@@ -84,6 +85,8 @@ public final class Router {
           Response::text);
     } catch (Refusal refusal) {
       return Response.problem(refusal.status(), String.valueOf(refusal.getMessage()));
+    } catch (SpentKeyException spent) {
+      return Response.keySpent(Failures.reason(spent));
     } catch (BadInputException mistake) {
       return Response.problem(400, Failures.reason(mistake));
     } catch (ActionLog.Unrecorded unrecorded) {

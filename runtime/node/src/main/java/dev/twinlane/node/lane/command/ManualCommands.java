@@ -26,7 +26,7 @@ final class ManualCommands {
     }
     Optional<ManualEntry.Key> known = state.manualKeys.find(request);
     if (known.isPresent()) {
-      require(known.get().digest() == request.digest(), "that key was used for another request");
+      require(known.get().digest() == request.digest(), "that key " + ManualKeys.TAKEN);
       return List.of(new ManualEntry.ManualRepeat(request));
     }
     require(

@@ -14,7 +14,11 @@ import java.util.stream.Stream;
  */
 public final class ManualKeys {
   public static final int MOST = 16_384;
-  private static final int MOST_CARRIED = 2_048;
+  public static final int MOST_CARRIED = 2_048;
+
+  /** Stands in the refusal of a key that other terms have. */
+  public static final String TAKEN = "was used for another request";
+
   private static final long KEPT_AT_LEAST_NS = 3_600_000_000_000L;
 
   private record Name(int strategy, long key) {}
