@@ -16,6 +16,8 @@ The dialog owned the key and one flag, and three paths each rebuilt those differ
 
 For actions with no key, the desk now tells the truth about a repeat. `seenRevision` refuses only a change that would replace something, and an acknowledgement says when it was done already. Any refusal after an unsure try is worded "This try was refused".
 
+**A lost denial.** A refusal spoke only for its own try, so after a lost answer a denied order stayed "may have been done" for ever. But the replica records a denial under the key, and then no try with that key can do anything. The desk now says so (`keySpent`), also when the retry has other terms. Other refusals, such as an ended sign-in, still leave the doubt.
+
 **Tests.** `DashboardRetriesTest`, and `DashboardRestraintsTest` for the acknowledgement.
 
 **Left.** Each desk is its own origin. A wish that was settled at the other desk stays listed at the first until it is sent again there, which counts once, or is given up.

@@ -34,6 +34,9 @@ class DashboardRetriesTest extends DashboardRig {
     aLateAnswerIsShownAndACancelNamesItsTerms();
     aClosedDialogKeepsItsKey();
     anOrderIsCorrectedAfterALateRefusal();
+    theLostAnswerWasADenial("900,000,000", "Refused: nothing was done");
+    theLostAnswerWasADenial("75", "was used for another request, which did nothing");
+    everyLinkToTheOtherDeskTakesUnsettledTriesAlong();
     aSymbolIsChangedMeanwhile();
     aRenameIsPressedAgain();
     anotherGroupIsChangedMeanwhile();
@@ -142,6 +145,51 @@ class DashboardRetriesTest extends DashboardRig {
     button("Close view").click();
   }
 
+  private void theLostAnswerWasADenial(String sharesOfRetry, String refusal) {
+    openBook();
+    enterPurchase("900,000,000", "100");
+    loseTheAnswer("Send", "order", 400);
+    fill("quantity", sharesOfRetry);
+    button("Send").click();
+
+    awaitText("dialog [role=status]", refusal);
+    assertThat(page.locator("#confirmation").textContent()).doesNotContain("An earlier try");
+    fill("quantity", "75", "limit", ".25");
+    confirm("Send", "buy 75 S3 at 0.25.");
+    assertThat(page.locator(".unsettled").count()).isZero();
+    button("Close view").click();
+  }
+
+  private void everyLinkToTheOtherDeskTakesUnsettledTriesAlong() {
+    openBook();
+    enterPurchase("76", ".25");
+    loseTheAnswer("Send", "order");
+    button("Go back").click();
+    button("Adjust a position of book").click();
+    fill("symbol", "S3", "shares", "+7", "reason", "phone");
+    loseTheAnswer("Adjust", "adjust");
+    button("Go back").click();
+    button("Close view").click();
+
+    goToTheOtherDesk("north.desk");
+    assertThat(page.locator(".unsettled").allTextContents())
+        .anyMatch(text -> text.contains("Adjust a position of book"));
+    openBook();
+    enterPurchase("76", ".25");
+    confirm("Send", "buy 76 S3 at 0.25. The key was known");
+    button("Adjust a position of book").click();
+    confirm("Adjust", "The key was known");
+    button("Close view").click();
+
+    goToTheOtherDesk("south.desk");
+    assertThat(page.locator(".unsettled").count()).isZero();
+  }
+
+  private void goToTheOtherDesk(String desk) {
+    page.locator("#other-desk a").click();
+    page.waitForCondition(() -> page.title().endsWith(desk));
+  }
+
   private void enterPurchase(String shares, String limit) {
     button("Send an order for book").click();
     page.locator("select[name=side]").selectOption("buy");
@@ -193,6 +241,14 @@ class DashboardRetriesTest extends DashboardRig {
     fill("maxGross", "5,000,000");
     cluster.run("set-group firm --max-gross 2000000").succeeded();
     confirm("Change", "Refused", "Go back");
+
+    page.reload();
+    awaitText("#groups", "2,000,000");
+    button("Change group firm").click();
+    fill("maxGross", "6,000,000");
+    cluster.run("set-group firm --max-gross 7000000").succeeded();
+    cluster.run("set-group firm --max-gross 2000000").succeeded();
+    confirm("Change", "changed meanwhile", "Go back");
   }
 
   private void openBook() {

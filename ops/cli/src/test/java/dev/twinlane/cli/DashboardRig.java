@@ -147,11 +147,15 @@ abstract class DashboardRig {
     button(dismissal).click();
   }
 
-  void loseTheAnswer(String verb, String action) {
+  void loseTheAnswer(String verb, String route) {
+    loseTheAnswer(verb, route, 200);
+  }
+
+  void loseTheAnswer(String verb, String action, int status) {
     page.route(
         url -> url.contains("/api/" + action + "?"),
         route -> {
-          assertThat(route.fetch().status()).isEqualTo(200);
+          assertThat(route.fetch().status()).isEqualTo(status);
           route.abort();
         },
         new Page.RouteOptions().setTimes(1));

@@ -132,6 +132,8 @@ public record GroupRoutes(Desk desk) {
             stopped,
             "notes",
             notes,
+            "revision",
+            standing.policy().number(),
             "seen",
             standing.shown().positions()),
         notes.toArray(String[]::new));

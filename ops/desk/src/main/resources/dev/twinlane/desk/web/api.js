@@ -6,9 +6,9 @@ const ACTION_PATIENCE_MS = 45000;
 
 /** The desk answered, and said no. Any other failure leaves the outcome unknown. */
 export class Refusal extends Error {
-  constructor(status, reason) {
-    super(reason);
-    this.status = status;
+  constructor(status, { error, keySpent = false }) {
+    super(error);
+    Object.assign(this, { status, keySpent });
   }
 }
 
@@ -17,7 +17,7 @@ async function request(path, options, patienceMs) {
   const signal = AbortSignal.timeout(patienceMs);
   const response = await fetch(location.origin + path, { ...options, signal });
   const body = await response.json();
-  if (!response.ok) throw new Refusal(response.status, body.error);
+  if (!response.ok) throw new Refusal(response.status, body);
   return body;
 }
 

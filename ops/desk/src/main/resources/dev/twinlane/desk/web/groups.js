@@ -35,8 +35,8 @@ const resume = (group, seen) => ({
 const LIMITS = { maxGross: "Gross value", maxNet: "Net value", maxDayLoss: "Day's loss" };
 const tickers = (form, name) => form.get(name).split(/[\s,]+/).filter(Boolean);
 
-/** `seen` is that of the answer which showed the group as `shown`, so no later change is undone. */
-const change = (name, shown, seen) => ({
+/** `seen` and `revision` came with the group as `shown`, so no later change is undone. */
+const change = (name, shown, seen, revision) => ({
   title: `Change group ${name}`,
   verb: "Change",
   effect: "What you leave empty stays. Orders that rest in a restricted symbol are cancelled.",
@@ -52,17 +52,18 @@ const change = (name, shown, seen) => ({
     const group = { name, ...limits, restricted: tickers(form, "restricted") };
     return { group, unrestricted: tickers(form, "unrestricted"), seen };
   },
-  // The cluster counts a change of any group against `seen`.
+  // The cluster counts a change of any group against `seen`. One change that left this group as it
+  // was is another's. Two may have changed it and put it back.
   renew: async (body) => {
     const now = await read("/api/groups");
     const same = now.groups.some((group) => JSON.stringify(group) === JSON.stringify(shown));
-    return same ? { ...body, seen: now.seen } : body;
+    return same && now.revision <= revision + 1 ? { ...body, seen: now.seen } : body;
   },
   changes: "/api/groups",
   outcome: ({ message }) => line(message.includes("INCOMPLETE") ? "bad" : "good", message),
 });
 
-function show({ limits, groups, stopped, notes, seen, gaps }, confirm) {
+function show({ limits, groups, stopped, notes, seen, revision, gaps }, confirm) {
   // What needs a look comes first, since a long table is cut short.
   const rows = limits
     .map((row) => ({ ...row, fraction: row.used / row.max }))
@@ -81,7 +82,7 @@ function show({ limits, groups, stopped, notes, seen, gaps }, confirm) {
       "div",
       { class: "controls" },
       groups.map(({ name }, i) => [
-        actionButton(confirm, change(name, groups[i], seen), `Change ${name}…`),
+        actionButton(confirm, change(name, groups[i], seen, revision), `Change ${name}…`),
         actionButton(confirm, flattenGroup(name), `Flatten ${name}…`),
       ]),
     ),

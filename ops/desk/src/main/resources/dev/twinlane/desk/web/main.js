@@ -41,6 +41,8 @@ const EXPOSURE = "exposure";
 const FILLS = "fills";
 const SYMBOLS = "symbols";
 
+Wish.receive(location.hash);
+
 /** The action that awaits confirmation. A link from the other desk may bring one. */
 let pending = linkedHalt(location.hash) ?? linkedRepeat(location.hash);
 history.replaceState(null, "", location.origin);

@@ -1,5 +1,6 @@
 // Small pieces that every panel uses. Preact makes text nodes of strings, so none becomes markup.
 import { h } from "./preact.js";
+import { Wish } from "./wishes.js";
 
 const SIGNS = { good: "✓", warning: "▲", bad: "✕", stopped: "■", unknown: "?", info: "•" };
 
@@ -35,9 +36,9 @@ export function actionButton(confirm, action, text, attributes) {
 export const pageButton = (text, disabled, turn) =>
   h("button", { "aria-disabled": disabled, onClick: () => disabled || turn() }, text);
 
-/** Links to the other site's dashboard. */
+/** Links to the other site's dashboard. Each takes along what may have been done. */
 export function otherDesks(board, { verb = "Open", hash = "" } = {}) {
   return Object.entries(board?.desks ?? {})
     .filter(([name]) => name !== board.desk)
-    .map(([name, url]) => h("a", { href: `${url}/${hash}` }, `${verb} ${name}`));
+    .map(([name, url]) => h("a", { href: `${url}/${Wish.carry(hash)}` }, `${verb} ${name}`));
 }

@@ -4,6 +4,21 @@ import { Refusal } from "./api.js";
 
 const STORED = "wish ";
 
+/** Names the latest keys that were in doubt and are settled, in the storage and in a link. */
+const SETTLED = "settled";
+const MOST_SETTLED = 20;
+
+/** Names each unsettled wish in a link to the other desk. */
+const UNSETTLED = "unsettled";
+
+const settled = () => JSON.parse(localStorage.getItem(SETTLED) ?? "[]");
+
+function settle(key) {
+  localStorage.removeItem(STORED + key);
+  const keys = [...new Set([...settled(), key])];
+  localStorage.setItem(SETTLED, JSON.stringify(keys.slice(-MOST_SETTLED)));
+}
+
 const newKey = () => crypto.getRandomValues(new BigUint64Array(2)).join("-");
 
 /** Whether a failure proves that its try did nothing. */
@@ -53,6 +68,23 @@ export class Wish {
       .sort((a, b) => a.sinceMs - b.sinceMs);
   }
 
+  /** Adds to a link how the wishes in doubt stand, since each desk has a storage of its own. */
+  static carry(hash) {
+    const all = new URLSearchParams(hash.slice(1));
+    Wish.unsettled().forEach((wish) => all.append(UNSETTLED, wish.text()));
+    settled().forEach((key) => all.append(SETTLED, key));
+    return all.size ? `#${all}` : "";
+  }
+
+  /** Takes over what a link has carried. A wish that either page has settled stays so. */
+  static receive(hash) {
+    const all = new URLSearchParams(hash.slice(1));
+    all.getAll(SETTLED).forEach(settle);
+    for (const wish of all.getAll(UNSETTLED).map(Wish.parse)) {
+      if (wish && !settled().includes(wish.key)) wish.keep();
+    }
+  }
+
   /** Returns the unsettled wish for an action, or else a new one. */
   static behind(action) {
     const same = ({ repeat, of }) => repeat === action.repeat && of === action.of;
@@ -70,27 +102,29 @@ export class Wish {
 
   /** Makes one try, with what `form` holds. */
   async attempt(form, send) {
-    const before = this.form;
+    const { form: before, key } = this;
     if (this.tries++ === 0) this.sinceMs = Date.now();
     this.form = form;
     this.keep();
     try {
       const answer = await send();
-      this.drop();
+      this.drop(this.tries > 1);
       return answer;
     } catch (failure) {
-      if (isRefusal(failure)) this.#onRefused(before);
+      if (isRefusal(failure) && key === this.key) this.#onRefused(failure, before);
       throw failure;
     }
   }
 
-  /** Only if every try was refused is the next one a new wish. */
-  #onRefused(earlierForm) {
-    if (--this.tries > 0) {
+  /** The next try is a new wish only if every try was refused. A spent key speaks for them all. */
+  #onRefused({ keySpent }, earlierForm) {
+    const wasInDoubt = this.tries > 1;
+    this.tries = keySpent ? 0 : this.tries - 1;
+    if (this.unsure) {
       this.form = earlierForm;
       this.keep();
     } else {
-      this.drop();
+      this.drop(wasInDoubt);
       Wish.#known.delete(this.key);
       this.key = newKey();
     }
@@ -102,7 +136,9 @@ export class Wish {
     localStorage.setItem(STORED + this.key, this.text());
   }
 
-  drop() {
-    if (this.repeat) localStorage.removeItem(STORED + this.key);
+  /** The other desk's page may know a wish that was in doubt, and must hear of its end. */
+  drop(wasInDoubt = true) {
+    if (this.repeat && wasInDoubt) settle(this.key);
+    else localStorage.removeItem(STORED + this.key);
   }
 }
