@@ -54,7 +54,8 @@ public record Spec(
 
   /**
    * The first books of a restored strategy, and the {@link Instruments} by which it laid its state
-   * out. It keeps those until its next change, whatever the market has now.
+   * out. It keeps those until its next change, whatever the market has now. Only the multiplier is
+   * the market's at once, since its limits and books count by that.
    *
    * @param untried whether to deploy it even if it cannot start, as one that never did
    */
@@ -66,23 +67,23 @@ public record Spec(
     void applyTo(Draft draft, int[] symbols, SymbolNames names) {
       List<Instrument> saved = INSTRUMENTS.fromBytes(instruments).unpack();
       Map<Integer, Instrument> bySymbol = new HashMap<>();
-      IntStream.range(0, Math.min(symbols.length, saved.size()))
-          .forEach(
-              i ->
-                  bySymbol.put(
-                      symbols[i],
-                      saved
-                          .get(i)
-                          .with(
-                              names
-                                  .instrument(symbols[i])
-                                  .map(Instrument::lineage)
-                                  .orElse(Lineage.NONE))));
+      for (int i = 0; i < Math.min(symbols.length, saved.size()); i++) {
+        bySymbol.put(symbols[i], revived(saved.get(i), names.instrument(symbols[i])));
+      }
       draft.describeSymbols(symbol -> Optional.ofNullable(bySymbol.get(symbol)));
       if (saved.isEmpty() && untried) {
         draft.describeSymbols(names::instrument);
       }
       draft.carry(positions);
+    }
+
+    private static Instrument revived(Instrument saved, Optional<Instrument> listed) {
+      return new Instrument(
+          saved.name(),
+          saved.tickSize(),
+          saved.lotSize(),
+          listed.map(Instrument::pricing).filter(saved.pricing()::storesAs).orElse(saved.pricing()),
+          listed.map(Instrument::lineage).orElse(Lineage.NONE));
     }
   }
 
