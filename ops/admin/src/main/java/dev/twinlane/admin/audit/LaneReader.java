@@ -8,8 +8,10 @@ import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Records;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -26,7 +28,7 @@ final class LaneReader {
   private Optional<String> doubt;
 
   private final List<Trail> trails;
-  private final ReadAhead ahead = new ReadAhead();
+  private final Map<Trail, ReadAhead> ahead = new HashMap<>();
   final long end;
   final Reported reported;
 
@@ -95,7 +97,10 @@ final class LaneReader {
     long resume = end + 1;
     for (Trail trail : List.copyOf(trails)) {
       try {
-        TrailMessage.Part part = ahead.part(trail, query);
+        TrailMessage.Part part =
+            trail instanceof RemoteTrail node
+                ? ahead.computeIfAbsent(node, any -> new ReadAhead(node::partLater)).take(query)
+                : trail.part(query);
         if (part.step().held()) {
           return part;
         }

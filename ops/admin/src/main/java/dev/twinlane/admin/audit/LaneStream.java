@@ -38,7 +38,7 @@ final class LaneStream {
   private final LaneIndex index;
   private final SymbolHistory symbols;
   private final Repeats repeats = new Repeats();
-  private final ReadAhead ahead = new ReadAhead();
+  private final EitherTrail trail;
   private final boolean wantsAdjustments;
 
   /** Those that were read ahead of the reports, by their positions. */
@@ -67,6 +67,7 @@ final class LaneStream {
     this.symbols = symbols;
     this.place = place;
     live = cluster.lanes().get(lane);
+    trail = new EitherTrail(lane, live.sources());
     led = cluster.led();
     index = new LaneIndex(cluster.id(), lane, cluster.symbols());
     strategies = Set.copyOf(filter.strategies());
@@ -165,7 +166,7 @@ final class LaneStream {
   }
 
   private boolean readEntries() throws IOException {
-    Trail.Step step = read(LaneReader.REGISTERS.at(indexedTo), this::onEntry);
+    Trail.Step step = trail.read(LaneReader.REGISTERS.at(indexedTo), true, this::onEntry);
     if (!step.held() && indexedTo > step.end()) {
       return false;
     } else if (!step.held() && step.next() > place.position) {
@@ -183,8 +184,9 @@ final class LaneStream {
     }
     long from = place.position;
     Trail.Step step =
-        read(
+        trail.read(
             wanted.at(from),
+            true,
             new Trail.Visitor() {
               private long previous;
               private int leg;
@@ -277,8 +279,9 @@ final class LaneStream {
     int type = Trail.Query.bit(Report.Type.CANCELLED_UNSENT);
     for (long next = first; next < cancellationsFrom; ) {
       Trail.Step step =
-          read(
+          trail.read(
               new Trail.Query(next, ALL_STRATEGIES, Long.MIN_VALUE, Long.MAX_VALUE, type, false),
+              false,
               (timeNs, buffer, record) -> {
                 long position = Records.position(buffer, record);
                 Report report = Selection.report(buffer, record);
@@ -306,35 +309,6 @@ final class LaneStream {
       throw new BadInputException(
           "the cursor is of another log: lane " + index.lane + " began anew, or its start is lost");
     }
-  }
-
-  /** Reads from whichever site holds the position. That none does takes the word of both. */
-  private Trail.Step read(Trail.Query query, Trail.Visitor visitor) throws IOException {
-    IOException failure = null;
-    long next = Trail.END;
-    long end = -1;
-    for (Trail trail : live.trails()) {
-      TrailMessage.Part part;
-      try {
-        part = ahead.part(trail, query);
-      } catch (IOException e) {
-        failure = e;
-        continue;
-      }
-      if (part.step().held()) {
-        part.replay(visitor);
-        return part.step();
-      }
-      next = Math.min(next, part.step().next());
-      end = Math.max(end, part.step().end());
-      if (query.position() > part.step().end()) {
-        failure = new IOException(trail + " has yet to reach position " + query.position());
-      }
-    }
-    if (failure != null && (end < 0 || query.position() <= end)) {
-      throw failure;
-    }
-    return new Trail.Step(false, next, end, 0);
   }
 
   private BadInputException lost(long position) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,8 @@ final class LiveLane {
   interface Source {
     TrailMessage.Tail tail(long position) throws IOException;
 
-    Trail trail();
+    /** Asks for a part of its trail. */
+    CompletableFuture<TrailMessage.Part> part(Trail.Query query);
 
     /** Returns how far it had come at the last survey, or 0. */
     long surveyed();
@@ -71,11 +73,11 @@ final class LiveLane {
     return end;
   }
 
-  /** Returns both sites' trails, first that of the one that is answering. */
-  List<Trail> trails() {
-    List<Trail> trails = new ArrayList<>(sources.stream().map(Source::trail).toList());
-    Collections.rotate(trails, -asked);
-    return trails;
+  /** Returns both sites, first the one that is answering. */
+  List<Source> sources() {
+    List<Source> ranked = new ArrayList<>(sources);
+    Collections.rotate(ranked, -asked);
+    return ranked;
   }
 
   /**

@@ -5,6 +5,7 @@ import dev.twinlane.admin.client.Survey;
 import dev.twinlane.admin.client.SymbolLookup;
 import dev.twinlane.io.Site;
 import dev.twinlane.node.admin.StatusMessage;
+import dev.twinlane.trail.Trail;
 import dev.twinlane.trail.TrailMessage;
 import dev.twinlane.wire.Topology;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -113,7 +115,11 @@ public final class LiveLanes {
     }
 
     @Override
-    public RemoteTrail trail() {
+    public CompletableFuture<TrailMessage.Part> part(Trail.Query query) {
+      return trail().partLater(query);
+    }
+
+    private RemoteTrail trail() {
       return new RemoteTrail(operator, endpoint, null, 0);
     }
 

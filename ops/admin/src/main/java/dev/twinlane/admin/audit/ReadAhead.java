@@ -6,43 +6,43 @@ import dev.twinlane.trail.TrailMessage;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Has a log node read the next part of its trail while one thread works on the last. */
+/** Has one log node read the next part of its trail while one thread works on the last. */
 final class ReadAhead {
-  private static final ExecutorService THREADS =
-      Executors.newCachedThreadPool(
-          work -> {
-            Thread thread = new Thread(work, "read-ahead");
-            thread.setDaemon(true);
-            return thread;
-          });
+  private record Asked(Trail.Query query, CompletableFuture<TrailMessage.Part> answer) {}
 
-  private record Asked(Trail trail, Trail.Query query, Future<TrailMessage.Part> answer) {}
+  private final Function<Trail.Query, CompletableFuture<TrailMessage.Part>> node;
+  private @Nullable Asked asked;
 
-  private @Nullable Asked ahead;
+  ReadAhead(Function<Trail.Query, CompletableFuture<TrailMessage.Part>> node) {
+    this.node = node;
+  }
 
-  TrailMessage.Part part(Trail trail, Trail.Query query) throws IOException {
-    Asked asked = ahead;
-    ahead = null;
-    TrailMessage.Part part =
-        asked != null && asked.trail.equals(trail) && asked.query.equals(query)
-            ? await(asked.answer)
-            : trail.part(query);
-    if (trail instanceof RemoteTrail
-        && part.step().held()
-        && part.step().next() <= part.step().end()) {
-      Trail.Query next = query.at(part.step().next());
-      ahead = new Asked(trail, next, THREADS.submit(() -> trail.part(next)));
+  /** Asks, unless that question is on its way already or its answer has yet to be taken. */
+  CompletableFuture<TrailMessage.Part> ask(Trail.Query query) {
+    if (asked == null || !asked.query.equals(query)) {
+      asked = new Asked(query, node.apply(query));
+    }
+    return asked.answer;
+  }
+
+  /** Waits for a part, and asks for the next. */
+  TrailMessage.Part take(Trail.Query query) throws IOException {
+    CompletableFuture<TrailMessage.Part> answer = ask(query);
+    asked = null;
+    TrailMessage.Part part = await(answer);
+    if (part.step().held() && part.step().next() <= part.step().end()) {
+      var unused = ask(query.at(part.step().next()));
     }
     return part;
   }
 
-  private static TrailMessage.Part await(Future<TrailMessage.Part> answer) throws IOException {
+  private static TrailMessage.Part await(CompletableFuture<TrailMessage.Part> answer)
+      throws IOException {
     try {
       return answer.get();
     } catch (ExecutionException e) {

@@ -4,6 +4,9 @@ import dev.twinlane.admin.client.Operator;
 import dev.twinlane.trail.TrailMessage;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +18,14 @@ record RemoteTrail(Operator operator, String endpoint, @Nullable String silence,
     implements SurveyedTrail {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
+  private static final ExecutorService THREADS =
+      Executors.newCachedThreadPool(
+          work -> {
+            Thread thread = new Thread(work, "read-ahead");
+            thread.setDaemon(true);
+            return thread;
+          });
+
   @Override
   public Facts about(int strategy, long id) throws IOException {
     return ask(new TrailMessage.About(strategy, id), TrailMessage.Found.class, TIMEOUT).facts();
@@ -23,6 +34,20 @@ record RemoteTrail(Operator operator, String endpoint, @Nullable String silence,
   @Override
   public TrailMessage.Part part(Query query) throws IOException {
     return ask(new TrailMessage.Read(query), TrailMessage.Part.class, TIMEOUT);
+  }
+
+  /** Like {@link #part}, but returns at once. */
+  CompletableFuture<TrailMessage.Part> partLater(Query query) {
+    CompletableFuture<TrailMessage.Part> answer = new CompletableFuture<>();
+    THREADS.execute(
+        () -> {
+          try {
+            answer.complete(part(query));
+          } catch (IOException | RuntimeException failure) {
+            answer.completeExceptionally(failure);
+          }
+        });
+    return answer;
   }
 
   <T> T ask(TrailMessage request, Class<T> expected, Duration timeout) throws IOException {

@@ -28,11 +28,15 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The stream over a real log and trail, with the desk's threads played by hand. */
 class OrderStreamTest extends AuditFixture {
@@ -41,6 +45,11 @@ class OrderStreamTest extends AuditFixture {
   private final Set<Site> down = new HashSet<>();
   private final LiveLane live =
       new LiveLane(List.of(new Node(Site.NORTH), new Node(Site.SOUTH)), 16 << 10);
+  private final List<CompletableFuture<TrailMessage.Part>> unanswered = new ArrayList<>();
+
+  /** The site whose trail never answers, as while its log node starts. */
+  private @Nullable Site silent;
+
   private long nowNs;
 
   @Test
@@ -188,6 +197,31 @@ class OrderStreamTest extends AuditFixture {
     assertThatThrownBy(reader::read).isInstanceOf(IOException.class).hasMessageContaining("reach");
   }
 
+  @ParameterizedTest
+  @EnumSource
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aReaderThatIsBehindWaitsForNoSilentSite(Site starting) throws IOException {
+    List<String> ids = trade(300);
+    lane.settle();
+    silent = starting;
+
+    assertThat(new Reader("").read().ids())
+        .isEqualTo(ids.stream().flatMap(id -> Stream.of(id, id)).toList());
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aPositionThatOneSiteHasYetToReachIsAskedOfASilentOneOnlyOnce() throws IOException {
+    lane.settle();
+    silent = Site.SOUTH;
+    EitherTrail trail = new EitherTrail(0, live.sources());
+    for (int look = 0; look < 3; look++) {
+      Trail.Query beyond = LaneReader.REGISTERS.at(1_000_000);
+      assertThat(trail.read(beyond, true, (timeNs, buffer, record) -> {}).held()).isFalse();
+    }
+    assertThat(unanswered).hasSize(1);
+  }
+
   @Test
   void cursorFromBeforeALaneWasAddedReadsThatFromItsStart() {
     Cursor old = new Cursor("", ScriptedLane.CLUSTER, 1);
@@ -280,7 +314,7 @@ class OrderStreamTest extends AuditFixture {
     }
   }
 
-  private final class Node implements LiveLane.Source, Trail {
+  private final class Node implements LiveLane.Source {
     private final Site site;
     private final TailService tail;
 
@@ -296,25 +330,25 @@ class OrderStreamTest extends AuditFixture {
     }
 
     @Override
-    public Trail trail() {
-      return this;
+    public CompletableFuture<TrailMessage.Part> part(Trail.Query query) {
+      CompletableFuture<TrailMessage.Part> answer = new CompletableFuture<>();
+      try {
+        requireUp();
+        if (site == silent) {
+          unanswered.add(answer);
+        } else {
+          List<Disk> disks = List.of(lane.at(site).disk(), lane.at(site).archive());
+          answer.complete(Audit.trailIn(disks, ScriptedLane.CLUSTER, 0).part(query));
+        }
+      } catch (IOException failure) {
+        answer.completeExceptionally(failure);
+      }
+      return answer;
     }
 
     @Override
     public long surveyed() {
       return 0;
-    }
-
-    @Override
-    public Facts about(int strategy, long id) {
-      throw new AssertionError("a stream does not search");
-    }
-
-    @Override
-    public TrailMessage.Part part(Query query) throws IOException {
-      requireUp();
-      List<Disk> disks = List.of(lane.at(site).disk(), lane.at(site).archive());
-      return Audit.trailIn(disks, ScriptedLane.CLUSTER, 0).part(query);
     }
 
     private void requireUp() throws IOException {
