@@ -19,7 +19,18 @@ class SpecTest {
     Instrument old = new Instrument("ES", 100, 1);
     Instrument listed = new Instrument("ES", 25, 1, new Pricing(50, 4, false), Lineage.NONE.at(1));
     Deployment saved =
-        new Deployment(0, "fut", 0, Site.NORTH, 1, "ab".repeat(32), "F", Map.of(), new int[] {0}, 1 << 20, Deployment.Limits.DEFAULTS)
+        new Deployment(
+                0,
+                "fut",
+                0,
+                Site.NORTH,
+                1,
+                "ab".repeat(32),
+                "F",
+                Map.of(),
+                new int[] {0},
+                1 << 20,
+                Deployment.Limits.DEFAULTS)
             .with(draft -> draft.describeSymbols(symbol -> Optional.of(old)));
     SymbolNames market = new SymbolNames(null).with(SymbolTable.EMPTY.plus(0, listed));
 
