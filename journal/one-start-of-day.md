@@ -58,4 +58,3 @@ An order for the opening auction that was made after the close now counts in new
 
 - `set-positions --split` gives the ratio only as two rounded sums. 101 shares that become 151 make a profile's 1,000 into 1,495, where the broker has 1,500. Accounts that offset each other are therefore forgotten unless they come out whole, and `flatten` asks for them.
 - After two uneven splits with no flatten between them, the first one's remainder is in doubt, as it was before.
-- Two accounts of 101 shares hold 302 after 3:2, and the books 303. `flatten` closes 302 and names the last.

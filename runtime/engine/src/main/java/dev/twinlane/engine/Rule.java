@@ -145,6 +145,8 @@ public enum Rule {
   FILLS_KEEP_THEIR_ACCOUNT(6),
   /** Setting 0 for a position whose accounts offset each other puts those in doubt. */
   ZERO_DOUBTS_OFFSETS(6),
+  /** A split rounds each account's shares, as a broker does, if the fills show all of them. */
+  SPLITS_ROUND_BY_ACCOUNT(6),
   ;
 
   private final int since;

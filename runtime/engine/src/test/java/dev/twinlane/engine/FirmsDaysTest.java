@@ -1,6 +1,7 @@
 package dev.twinlane.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.twinlane.api.Side;
 import dev.twinlane.api.Ticket;
@@ -29,6 +30,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -126,6 +128,30 @@ class FirmsDaysTest {
     assertThat(rig.replica.holding(1).quantity()).as("%s", story).isEqualTo(sum());
     assertThat(rig.replica.ledger().positions.startShares(1)).as("%s", story).isEqualTo(began);
     assertThat(dayPnl()).as("%s", story).isEqualTo((double) (began * gap));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"101, 101, 3, 2", "101, -51, 3, 2", "9, -10, 1, 10", "19, 19, 1, 10", "7, -7, 5, 4"})
+  void anUnevenSplitRoundsEachAccountAlsoIfItIsACorrection(
+      long house, long pairs, int newShares, int oldShares) {
+    trade(0, house);
+    trade(1, pairs);
+    session(false);
+    lineage = lineage.with(new Lineage.Split(day, 1, 4));
+    describe();
+    lineage = lineage.with(new Lineage.Split(day, newShares, oldShares));
+    describe();
+    broker.replaceAll((account, shares) -> shares * newShares / oldShares);
+    broker.values().removeIf(shares -> shares == 0);
+    assertThat(rig.replica.holding(1).quantity()).isEqualTo(sum());
+    assertThat(dayPnl()).isCloseTo(0, within(1000.0));
+
+    day++;
+    session(true);
+    rig.priceSecond(price * oldShares / newShares);
+    flatten(List.of());
+    assertThat(fate()).isEqualTo(Fate.FLAT);
+    assertThat(broker).isEmpty();
   }
 
   @Test

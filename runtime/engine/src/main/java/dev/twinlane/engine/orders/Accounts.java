@@ -14,6 +14,7 @@ import dev.twinlane.wire.VenueSymbols;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.function.LongToDoubleFunction;
@@ -266,6 +267,40 @@ public final class Accounts {
     held.replaceAll(symbol, shares -> ShareSplits.whole(scale.applyAsDouble(shares)));
   }
 
+  /** Returns the shares with which the day began, by key. A correction reopens their fractions. */
+  private Map<Integer, Double> exactStart(int symbol, boolean corrects) {
+    Map<Integer, Double> exact = new TreeMap<>();
+    startOfDay(symbol).forEach((key, shares) -> exact.put(key, (double) shares));
+    if (corrects) {
+      unrounded
+          .of(symbol)
+          .forEach((profile, packed) -> exact.merge(profile, fraction(packed), Double::sum));
+    }
+    return exact;
+  }
+
+  /**
+   * Returns what a split that is yet to be booked leaves of the position if each account is rounded
+   * by itself, provided that they are all known.
+   *
+   * @param shares the position, with any fraction that the split reopens
+   */
+  OptionalLong sumAfterSplit(int symbol, double shares, double factor, boolean corrects) {
+    Map<Integer, Double> accounts = new TreeMap<>();
+    Map<Integer, Double> parts = exactStart(symbol, corrects);
+    parts.forEach((key, part) -> accounts.merge(AccountKey.code(key), part, Double::sum));
+    double unexplained = shares - parts.values().stream().mapToDouble(Double::doubleValue).sum();
+    boolean known =
+        !accounts.containsKey(AccountCode.UNKNOWN)
+            && parts.keySet().stream().noneMatch(AccountKey::isDoubted)
+            && ShareSplits.isWhole(unexplained)
+            && ShareSplits.whole(unexplained) == 0;
+    return known && accounts.size() > 1
+        ? OptionalLong.of(
+            accounts.values().stream().mapToLong(part -> ShareSplits.whole(part * factor)).sum())
+        : OptionalLong.empty();
+  }
+
   /**
    * Splits the shares with which the day began.
    *
@@ -273,13 +308,7 @@ public final class Accounts {
    */
   void split(int symbol, double factor, boolean corrects) {
     Map<Integer, Long> before = startOfDay(symbol);
-    Map<Integer, Double> exact = new TreeMap<>();
-    before.forEach((profile, shares) -> exact.put(profile, (double) shares));
-    if (corrects) {
-      unrounded
-          .of(symbol)
-          .forEach((profile, packed) -> exact.merge(profile, fraction(packed), Double::sum));
-    }
+    Map<Integer, Double> exact = exactStart(symbol, corrects);
     unrounded.clear(symbol);
     exact.forEach(
         (profile, shares) -> {

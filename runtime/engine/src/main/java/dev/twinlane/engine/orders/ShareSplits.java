@@ -1,6 +1,7 @@
 package dev.twinlane.engine.orders;
 
 import dev.twinlane.engine.Region;
+import java.util.OptionalLong;
 
 /**
  * Splits positions. A fraction of a share is closed, and remembered, so that a split which corrects
@@ -35,8 +36,10 @@ final class ShareSplits {
   /**
    * Closes the fraction at {@code price}, which is that of a new share, or at its cost if that is
    * 0.
+   *
+   * @param byAccount the shares that are left if each account's fraction is closed
    */
-  void split(int symbol, long newShares, long oldShares, double price) {
+  void split(int symbol, long newShares, long oldShares, double price, OptionalLong byAccount) {
     long row = words(symbol);
     long cost = positions.cost(symbol) + closed.get(row + COST);
     long realized = positions.realized(symbol) - closed.get(row + PROFIT);
@@ -44,13 +47,24 @@ final class ShareSplits {
     double reopened = Double.longBitsToDouble(closed.get(row)) * (double) newShares;
     double loose = ((double) (parts % oldShares) + reopened) / (double) oldShares;
     long whole = whole(loose);
-    long held = parts / oldShares + whole;
+    long held = byAccount.orElse(parts / oldShares + whole);
+    whole = held - parts / oldShares;
 
     double fraction = Math.abs(loose - (double) whole) < SLACK ? 0 : loose - (double) whole;
-    long released = Math.round((double) cost * fraction / ((double) held + fraction));
+    // Accounts that offset each other can leave a share, which costs what its fractions have
+    // brought.
+    long released =
+        held != 0 && Math.abs((double) held + fraction) < SLACK
+            ? cost + Math.round(fraction * price)
+            : Math.round((double) cost * fraction / ((double) held + fraction));
     long profit = price == 0 ? 0 : Math.round(fraction * price) - released;
     positions.replace(symbol, held, cost - released, realized + profit);
     remember(symbol, fraction, released, profit);
+  }
+
+  /** Returns the position with the fraction that the latest split has closed. */
+  double unrounded(int symbol) {
+    return (double) positions.held(symbol) + closed.getDouble(words(symbol));
   }
 
   /** Books that splits have closed other fractions. A correction reopens only the last one's. */

@@ -10,6 +10,7 @@ import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Lineage;
 import dev.twinlane.wire.Report;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.LongFunction;
 import java.util.function.LongToDoubleFunction;
 import java.util.function.LongUnaryOperator;
@@ -118,6 +119,7 @@ public final class Splitter {
     double factor = (double) newShares / (double) oldShares;
     double priceFactor = (double) oldShares / (double) newShares;
     double price = (double) ledger.prices.last(symbol) * (double) oldShares / (double) newShares;
+    OptionalLong byAccount = OptionalLong.empty();
     ledger.prices.split(symbol, scale(symbol, Part.PRICES, priceFactor));
     if (ledger.fields.follows(Rule.SPLITS_CONVERT_ALL)) {
       price = (double) ledger.prices.last(symbol);
@@ -137,6 +139,10 @@ public final class Splitter {
         if (!books.early.has(symbol)) {
           ledger.accounts.foldFills(symbol);
         }
+        if (ledger.fields.follows(Rule.SPLITS_ROUND_BY_ACCOUNT)) {
+          byAccount =
+              ledger.accounts.sumAfterSplit(symbol, positions.unrounded(symbol), factor, corrects);
+        }
         ledger.accounts.split(symbol, factor, corrects);
         ledger.lastSetting.onSplit(symbol);
         if (newShares != oldShares) {
@@ -153,7 +159,7 @@ public final class Splitter {
           scale(symbol, Part.MISSED_SHARES, factor),
           scale(symbol, Part.MISSED_PRICES, priceFactor));
     }
-    positions.split(symbol, newShares, oldShares, price);
+    positions.split(symbol, newShares, oldShares, price, byAccount);
     books.foldFills(symbol, ledger.prices.last(symbol));
     ledger.groupTable.split(symbol, scale(symbol, Part.LEGS, factor));
     ledger.shareCheck.forgetSums();
