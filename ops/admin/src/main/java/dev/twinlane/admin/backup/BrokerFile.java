@@ -142,6 +142,8 @@ public final class BrokerFile {
       if (places.size() > most) {
         throw new BadInputException("it has over " + most + " positions, far more than the books");
       }
+    } else {
+      sides.onTotal(row, row.text(QUANTITY));
     }
   }
 

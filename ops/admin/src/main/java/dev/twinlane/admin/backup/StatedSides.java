@@ -54,7 +54,14 @@ final class StatedSides {
   private static final Pattern NOTHING = Pattern.compile("[-0.,]*|n|no|false|n/a");
   private static final Pattern SHORT_CAPTION =
       Pattern.compile(
-          "(?i)\\bshorts?(\\W*+$|\\)| (position|holding|stock|sale|equit|securit|book|side))");
+          "(?i)\\bshorts?(\\W*+$|\\)| (position|holding|stock|sale|equit|securit|book|side))|\\bsold,? \\W?(but )?not yet purchased|\\bsold short\\b");
+  private static final Pattern SHORT_TOTAL =
+      Pattern.compile("(?i)\\bshorts?\\b(?![ -]term)|not yet purchased");
+
+  /** Such as a fund's name, which ends no list of shorts. */
+  private static final Pattern LONG_AND_SHORT = Pattern.compile("(?i)\\blong\\W{1,3}short\\b");
+
+  private static final String REMEDY = "write shorts as negative, or add a column side";
 
   /** Such as "Equity Short" or "Short stock", but not "Short-term" or "UltraShort". */
   private static final Pattern SHORT_KIND =
@@ -85,7 +92,7 @@ final class StatedSides {
     boolean hintsAtShort(String word) {
       return switch (this) {
         case SHORTS -> !NOTHING.matcher(word).matches();
-        case VALUE -> NEGATIVE.matcher(word).matches();
+        case VALUE, POSITION -> NEGATIVE.matcher(word).matches();
         case CREDIT -> CREDITS.contains(word);
         case NAMELESS -> MINUS.contains(word);
         default -> false;
@@ -107,6 +114,9 @@ final class StatedSides {
 
   private boolean underShortCaption;
 
+  /** Whether a row with no side has come since the last total. */
+  private boolean awaitsTotal;
+
   /** A file that has a negative quantity shows by that how it writes its shorts. */
   private boolean hasSigns;
 
@@ -119,9 +129,24 @@ final class StatedSides {
 
   /** Takes a title, or a line between rows. */
   void onCaption(String caption) {
-    underShortCaption =
-        !LONG_CAPTION.matcher(caption).find()
-            && (underShortCaption || SHORT_CAPTION.matcher(caption).find());
+    if (!LONG_CAPTION.matcher(caption).find()) {
+      underShortCaption |= SHORT_CAPTION.matcher(caption).find();
+    } else if (!LONG_AND_SHORT.matcher(caption).find()) {
+      underShortCaption = false;
+    }
+  }
+
+  /** Takes a row that sums up those above it. */
+  void onTotal(VenueFile.Row row, String quantity) {
+    String text = String.join(" ", row.cells());
+    if (awaitsTotal
+        && SHORT_TOTAL.matcher(text).find()
+        && !LONG_CAPTION.matcher(text).find()
+        && (quantity.isEmpty() || !NOTHING.matcher(quantity).matches())) {
+      doubtUnlessSigned(
+          row, "it sums up shorts, but the quantities above it have no sign; " + REMEDY);
+    }
+    awaitsTotal = false;
   }
 
   /** Returns a row's quantity, negative if it is short. */
@@ -133,9 +158,9 @@ final class StatedSides {
     int side = quantity.signum() == 0 ? 1 : side(row, Math.min(0, quantity.signum()));
     if (side == 0 && underShortCaption) {
       doubtUnlessSigned(
-          row,
-          "a title above it speaks of shorts, but its quantity has no sign; write shorts as negative, or add a column side");
+          row, "a title above it speaks of shorts, but its quantity has no sign; " + REMEDY);
     }
+    awaitsTotal |= side == 0;
     for (int i = 0; i < Math.min(columns.size(), row.cells().size()); i++) {
       String word = word(row, i);
       boolean other = columns.get(i).isUnread();

@@ -54,7 +54,8 @@ final class VenueFile {
   private VenueFile() {}
 
   /** The line that names the columns, counted from 0. */
-  private record Header(int line, char delimiter, List<String> written, List<String> names) {
+  private record Header(
+      int line, char delimiter, List<String> written, List<String> names, DecimalMark mark) {
     boolean isRepeatedBy(List<String> cells) {
       return cells.size() == written.size()
           && plain(cells.get(0)).equals(written.get(0))
@@ -72,6 +73,14 @@ final class VenueFile {
         }
       }
     }
+  }
+
+  /** What a file with commas between its cells has shown of its decimal mark. */
+  private static final class DecimalMark {
+    boolean mayBeComma;
+
+    /** Why the first number that reads both ways would be refused, or empty. */
+    String doubt = "";
   }
 
   /** One row below the header. */
@@ -107,7 +116,8 @@ final class VenueFile {
 
     /**
      * Returns a cell's number, or nothing if it has none. Where commas part the cells, a point is
-     * the decimal mark. Elsewhere either can be, so a number that reads both ways is refused.
+     * the decimal mark, unless some number shows otherwise. Elsewhere either can be, so a number
+     * that reads both ways is refused.
      */
     Optional<BigDecimal> number(String column) {
       String signed = NEGATIVE.matcher(text(column)).replaceAll("-$1$2").replace('\u2212', '-');
@@ -121,14 +131,17 @@ final class VenueFile {
               .filter(number -> number.precision() - number.scale() <= MAX_DIGITS)
               .distinct()
               .toList();
-      if (readings.size() > 1 && header.delimiter != ',') {
-        throw new BadInputException(
+      DecimalMark mark = header.mark;
+      mark.mayBeComma |=
+          header.delimiter != ',' || (!readings.isEmpty() && !WITH_POINT.matcher(text).matches());
+      if (readings.size() > 1 && mark.doubt.isEmpty()) {
+        mark.doubt =
             "the %s %s could be %s or %s; write it with no thousands mark, and not with 3 decimals"
                 .formatted(
-                    column,
-                    text,
-                    readings.get(0).toPlainString(),
-                    readings.get(1).toPlainString()));
+                    column, text, readings.get(0).toPlainString(), readings.get(1).toPlainString());
+      }
+      if (mark.mayBeComma && !mark.doubt.isEmpty()) {
+        throw new BadInputException(mark.doubt);
       }
       return readings.stream().findFirst();
     }
@@ -239,7 +252,7 @@ final class VenueFile {
               }
             });
         if (columns.stream().allMatch(column -> Collections.frequency(names, column) == 1)) {
-          return new Header(line, delimiter, written, names);
+          return new Header(line, delimiter, written, names, new DecimalMark());
         }
       }
       titles.accept(text);

@@ -105,6 +105,32 @@ class BrokerFileTest {
     assertThat(held("symbol,qty,value,Dr/Cr,note\nA,5,-,DR,-")).containsExactly("A 5");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Short Positions\nAccount: Acme Long/Short Fund\nSymbol,Quantity\nA,300",
+        "Symbol,Quantity\nA,300\nTotal Short Positions,300",
+        "Securities Sold, Not Yet Purchased\nSymbol,Quantity\nA,300",
+        "Symbol,Quantity,Position\nA,300,-300"
+      })
+  void shortsThatOnlyTheirSurroundingsShowAreRefused(String text) {
+    assertThatThrownBy(() -> read(text)).hasMessageContaining("write shorts as negative");
+  }
+
+  @Test
+  void aFundWithNoShortsIsRead() {
+    assertThat(held("Acme Long/Short Fund\nsymbol,qty\nA,3\nTotal Long,3\nTotal Short,"))
+        .containsExactly("A 3");
+    assertThat(held("symbol,qty\nA,3\nTotal Short,0")).containsExactly("A 3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"B,\"2,5\"\nA,1.000", "A,1.000\nB,\"2,5\""})
+  void oneDecimalCommaPutsTheOtherNumbersInDoubt(String rows) {
+    assertThatThrownBy(() -> read("symbol,qty\n" + rows))
+        .hasMessageContaining("1.000 could be 1 or 1000");
+  }
+
   @Test
   void aSummaryStandsOnlyForItsOwnAccount() {
     assertThat(held("account,level,symbol,qty\nX,Summary,A,100\nY,Lot,A,100"))
