@@ -141,7 +141,9 @@ final class LaneEvents {
     } else if (entry instanceof Entry.Change change) {
       replica.apply(change);
     } else if (entry instanceof Rebooked logged) {
-      ledger.rebookings.onLogged(logged);
+      if (ledger.rebookings.onLogged(logged)) {
+        runner.announceCondition();
+      }
     } else if (entry instanceof ChangeEntry.WoundUp end) {
       replica.bookkeeper().windUp(end.epoch());
     } else if (entry instanceof LimitEntry.Binding binding) {

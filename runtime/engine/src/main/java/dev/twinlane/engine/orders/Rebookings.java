@@ -37,10 +37,13 @@ public final class Rebookings {
     return Optional.ofNullable(unlogged.peek());
   }
 
-  public void onLogged(Rebooked logged) {
+  /** Returns whether it is now another's turn. */
+  public boolean onLogged(Rebooked logged) {
+    boolean awaited = !unlogged.isEmpty() && !unlogged.element().isAfter(logged);
     while (!unlogged.isEmpty() && !unlogged.element().isAfter(logged)) {
       unlogged.remove();
     }
+    return awaited && !unlogged.isEmpty();
   }
 
   /** Goes on for the replica that a change has replaced. */

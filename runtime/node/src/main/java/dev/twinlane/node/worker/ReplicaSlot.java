@@ -484,15 +484,20 @@ final class ReplicaSlot {
       proposer.propose(new Entry.LoneStateCopied(strategy()));
     }
     proposeOutcome();
-    if (replica != null) {
-      replica.ledger().rebookings.oldestUnlogged().ifPresent(proposer::propose);
-    }
+    proposeRebooking();
     if (standing.windsUp() && !lent()) {
       whenStill(this::proposeWoundUp);
     }
     if (!proposingSnapshots && holdsUnloggedSnapshots()) {
       proposingSnapshots = true;
       whenStill(this::proposeSnapshots);
+    }
+  }
+
+  /** Each waits until the one before it is committed. */
+  void proposeRebooking() {
+    if (replica != null) {
+      replica.ledger().rebookings.oldestUnlogged().ifPresent(proposer::propose);
     }
   }
 

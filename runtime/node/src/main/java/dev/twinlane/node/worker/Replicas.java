@@ -396,6 +396,9 @@ final class Replicas implements Agent {
     if (replica.ledger().usageReporter.isReportDue()) {
       slot.proposeUsage();
     }
+    if (!slot.condemned && !slot.isReliving()) {
+      slot.proposeRebooking();
+    }
     if (replica.stoppedBy().isPresent() && !slot.condemned) {
       reviser.onStopped(slot, replica);
     }

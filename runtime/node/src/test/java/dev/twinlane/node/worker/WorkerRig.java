@@ -30,6 +30,7 @@ import dev.twinlane.node.link.Control;
 import dev.twinlane.node.link.JarClient;
 import dev.twinlane.node.link.Renewal;
 import dev.twinlane.node.link.Streaming;
+import dev.twinlane.wire.AuditEntry;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
@@ -87,6 +88,9 @@ final class WorkerRig {
 
   /** The linked intents that those cancellations carried. */
   final List<Long> cancelledLegs = new ArrayList<>();
+
+  /** The changes of positions that the worker proposed. */
+  final List<AuditEntry.Rebooked> rebooked = new ArrayList<>();
 
   /** The outcomes that its replica read. */
   final List<Report.Type> outcomes = new ArrayList<>();
@@ -397,6 +401,8 @@ final class WorkerRig {
           report.order.read(buffer, offset + Report.legAt(leg));
           cancelledLegs.add(report.order.id);
         }
+      } else if (Codec.tag(buffer, offset) == Entry.CODEC.tagOf(AuditEntry.Rebooked.class)) {
+        rebooked.add((AuditEntry.Rebooked) Entry.CODEC.decode(buffer, offset, length));
       } else if (Codec.tag(buffer, offset) == Renewal.TAG && renewing) {
         Renewal renewal = new Renewal();
         renewal.read(buffer, offset, length);
