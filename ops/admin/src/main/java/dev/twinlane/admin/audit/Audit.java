@@ -65,7 +65,7 @@ public final class Audit {
         topology.clusterId(),
         lanes,
         symbols,
-        lane -> new Coverage(survey.doubt(lane), survey.reported(lane)));
+        lane -> new Coverage(survey.doubt(lane), survey.reported(lane), survey.settled(lane)));
   }
 
   /** Reads a lane's directories of any of its members. */
@@ -134,7 +134,8 @@ public final class Audit {
     List<LaneReader> readers = new ArrayList<>();
     for (Map.Entry<Integer, List<Trail>> lane : lanes.entrySet()) {
       LaneIndex index = new LaneIndex(clusterId, lane.getKey(), symbols);
-      readers.add(new LaneReader(index, lane.getValue(), coverage.apply(lane.getKey())));
+      readers.add(
+          new LaneReader(index, lane.getValue(), coverage.apply(lane.getKey()).under(filter)));
     }
     return new Selection(readers, filter, partial);
   }

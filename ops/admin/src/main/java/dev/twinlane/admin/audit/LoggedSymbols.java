@@ -3,6 +3,7 @@ package dev.twinlane.admin.audit;
 import dev.twinlane.admin.client.SymbolLookup;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.Lineage;
 import dev.twinlane.wire.Pricing;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -33,20 +34,30 @@ record LoggedSymbols(
   }
 
   void add(long at, Deployment deployment) {
-    if (deployment.instruments().plain() && !deployment.instruments().isEmpty()) {
+    if (deployment.instruments().plain()
+        && !deployment.instruments().isEmpty()
+        && Arrays.stream(deployment.symbols()).noneMatch(logged::containsKey)) {
       Arrays.stream(deployment.symbols()).forEach(plain::set);
     } else {
       deployment
           .instrumentsBySymbol()
           .forEach(
               (symbol, one) -> {
-                if (one.plain()) {
+                if (one.plain() && !hadOtherTerms(symbol, at)) {
                   plain.set(symbol);
                 } else {
                   add(at, symbol, one);
                 }
               });
     }
+  }
+
+  /** Terms that were only configured have no revision, so plain ones can take their place. */
+  private boolean hadOtherTerms(int symbol, long before) {
+    NavigableMap<Long, Instrument> all = logged.get(symbol);
+    return all != null
+        && all.firstKey() < before
+        && all.firstEntry().getValue().lineage().equals(Lineage.NONE);
   }
 
   /** Takes all that one deployment says, for any position. */

@@ -188,8 +188,18 @@ public record Survey(
 
   /** Returns how much of the report stream a lane is known to hold. */
   public Reported reported(int lane) {
-    Optional<LaneStatus> quiet =
-        lane(lane).filter(view -> view.timeNs() > 0 && !awaitsReports(view));
+    return reported(lane, lane(lane).filter(view -> view.timeNs() > 0 && !awaitsReports(view)));
+  }
+
+  /**
+   * Likewise, but with an end that no later report precedes. A FIX venue may bust a fill at night
+   * too, and only the gateway knows up to when it has heard of all.
+   */
+  public Reported settled(int lane) {
+    return gateways.isEmpty() ? reported(lane) : reported(lane, Optional.empty());
+  }
+
+  private Reported reported(int lane, Optional<LaneStatus> quiet) {
     return Stream.concat(
             views(lane).map(view -> view.getValue().reported()),
             quiet.stream().map(view -> new Reported(view.timeNs() + 1, view.reported().position())))

@@ -4,6 +4,10 @@ import static dev.twinlane.wire.Report.Type.ACCEPTED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.twinlane.api.Side;
+import dev.twinlane.fakes.World;
+import dev.twinlane.node.admin.Reported;
+import dev.twinlane.output.Spelling;
+import dev.twinlane.trail.Trail;
 import dev.twinlane.wire.Entry;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.Report;
@@ -12,6 +16,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 /** Exports have every order, with all its terms. */
@@ -78,6 +83,22 @@ class ExportedOrdersTest extends AuditFixture {
       audit(List.of(archive)).select(filter, false).read(row -> orderDays.add(row.orderDay()));
       assertThat(orderDays).containsOnly(day);
     }
+  }
+
+  @Test
+  void aPollerIsGivenNoEndThatABustMayStillPrecede() throws IOException {
+    trade(1);
+    lane.settle();
+    long settledNs = lane.timeNs + World.SECOND_NS;
+    var coverage =
+        new Coverage(
+            Optional.empty(), new Reported(settledNs + DAY_NS, 1), new Reported(settledNs, 1));
+    Trail trail = Audit.trailIn(List.of(archive), ScriptedLane.CLUSTER, 0);
+    var audit =
+        new Audit(ScriptedLane.CLUSTER, Map.of(0, List.of(trail)), any -> "S", any -> coverage);
+    Filter poll = Filter.parse("fills", "", "", "", "", "").since(Spelling.time(lane.timeNs));
+
+    assertThat(audit.select(poll, false).until()).contains(Spelling.time(settledNs));
   }
 
   @Test

@@ -40,6 +40,15 @@ class LoggedSymbolsTest {
     assertThat(symbols.at(11).pricing(0)).isEqualTo(CHANGED.pricing());
   }
 
+  @Test
+  void aMultiplierThatIsTakenOutOfTheSettingsEndsWithThatChange() {
+    symbols.add(5, deployment(new Instrument("FB", 100, 1, CHANGED.pricing(), Lineage.NONE)));
+    symbols.add(10, deployment(SHARE));
+
+    assertThat(symbols.at(9).pricing(0)).isEqualTo(CHANGED.pricing());
+    assertThat(symbols.at(11).pricing(0)).isEqualTo(Pricing.USUAL);
+  }
+
   private static Deployment deployment(Instrument terms) {
     return new Deployment(
             0,
