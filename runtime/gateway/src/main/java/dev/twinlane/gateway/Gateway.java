@@ -10,6 +10,7 @@ import dev.twinlane.gateway.session.LoginHolder;
 import dev.twinlane.gateway.session.Schedule;
 import dev.twinlane.gateway.session.SiteContext;
 import dev.twinlane.gateway.session.Switchboard;
+import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.fill.BookedFill;
 import dev.twinlane.gateway.state.fill.FillSearch;
 import dev.twinlane.gateway.state.login.Outgoing;
@@ -159,6 +160,10 @@ public final class Gateway implements Agent {
 
   public GatewayControl.Status status() {
     return operators.status();
+  }
+
+  GatewayState state() {
+    return replica.state();
   }
 
   private final class Events implements GatewayReplica.Member {

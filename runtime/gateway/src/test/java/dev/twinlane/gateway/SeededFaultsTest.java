@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.twinlane.fakes.FakeNetwork;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.fakes.World;
+import dev.twinlane.fakes.fix.FakeDropCopy;
 import dev.twinlane.fakes.fix.FakeFixSession;
 import dev.twinlane.fakes.fix.FakeFixSession.Excess;
 import dev.twinlane.gateway.fix.FixVersion;
+import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Order;
@@ -19,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -78,6 +82,36 @@ class SeededFaultsTest {
     trial.play();
     trial.settle();
     trial.judge();
+  }
+
+  static LongStream copySeeds() {
+    return seeds().map(seed -> seed + 1000).filter(seed -> seed % 8 < 5);
+  }
+
+  /** The seed also chooses whose ExecIDs the copies bear, and whether only they tell of busts. */
+  @ParameterizedTest
+  @MethodSource("copySeeds")
+  void theyHoldWithCopiesThatLagRepeatAndDiffer(long seed) {
+    SplittableRandom draws = new SplittableRandom(seed);
+    Failover failover =
+        new Failover(draws.nextBoolean(), draws.nextBoolean(), false, List.of("C1", "C2"));
+    Trial trial =
+        new Trial(seed, Rig.rules(FixVersion.FIX_4_4, 0, draws.nextBoolean(), "").with(failover));
+    FakeDropCopy copies = trial.rig.market().dropCopy;
+    copies.faultRatio = 0.003;
+    copies.countsOwnIds = draws.nextInt(3) == 0;
+    copies.aloneTellsBusts = !copies.countsOwnIds && draws.nextInt(3) > 0;
+    trial.rig.market().bustRatio = 0.2;
+    trial.play();
+    trial.settle();
+    trial.world.runFor(8 * SECOND);
+    trial.judge();
+    for (Site site : Site.values()) {
+      assertThat(trial.rig.node(site).alarms())
+          .noneMatch(alarm -> alarm.contains("did not make"))
+          .noneMatch(alarm -> alarm.contains("the drop copy") && !copies.countsOwnIds);
+    }
+    trial.compareMembers();
   }
 
   private static final class Trial {
@@ -230,6 +264,21 @@ class SeededFaultsTest {
     private boolean quiet() {
       return saved.size() == rig.lane.outcomes.size()
           && rig.status(Site.NORTH).logins().stream().allMatch(login -> login.unanswered() == 0);
+    }
+
+    /** One member restarts from its summary, and must reach the state of the one that ran on. */
+    void compareMembers() {
+      rig.restart(Site.SOUTH, UnaryOperator.identity());
+      for (int step = 0; stateAt(Site.SOUTH).position() != stateAt(Site.NORTH).position(); step++) {
+        assertThat(step).as("steps until both members are at one position").isLessThan(10_000);
+        world.runFor(MS / 10);
+      }
+      assertThat(stateAt(Site.SOUTH).summary().get())
+          .isEqualTo(stateAt(Site.NORTH).summary().get());
+    }
+
+    private GatewayState stateAt(Site site) {
+      return Objects.requireNonNull(rig.gateways.get(site)).agent().state();
     }
 
     void judge() {

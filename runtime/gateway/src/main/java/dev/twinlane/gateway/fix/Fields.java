@@ -67,9 +67,7 @@ public record Fields(FIXMessage message) {
 
   /** Returns a timestamp. {@code nearNs} supplies the fraction that one in whole seconds lacks. */
   public long timeNs(int tag, long nearNs) {
-    CharSequence text = value(tag);
-    long statedNs = FixValues.timestampNs(text);
-    return FixValues.isInWholeSeconds(text) ? FixValues.withinSecondNs(statedNs, nearNs) : statedNs;
+    return FixValues.timestampNs(value(tag), nearNs);
   }
 
   public String type() {

@@ -76,6 +76,12 @@ public final class FixValues {
     return dateNs(text) + timeOfDayNs(text, DATE_LENGTH + 1);
   }
 
+  /** {@code nearNs} supplies the fraction that a time in whole seconds lacks. */
+  public static long timestampNs(CharSequence text, long nearNs) {
+    long statedNs = timestampNs(text);
+    return isInWholeSeconds(text) ? withinSecondNs(statedNs, nearNs) : statedNs;
+  }
+
   /** Tells a UTCTimestamp from a UTCTimeOnly. */
   public static boolean hasDate(CharSequence time) {
     return time.length() > DATE_LENGTH && time.charAt(DATE_LENGTH) == '-';

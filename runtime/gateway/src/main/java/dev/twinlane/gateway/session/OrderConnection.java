@@ -1,5 +1,6 @@
 package dev.twinlane.gateway.session;
 
+import dev.twinlane.adapter.FixFields;
 import dev.twinlane.gateway.SessionRules;
 import dev.twinlane.gateway.fix.Fields;
 import dev.twinlane.gateway.fix.FixReader;
@@ -566,25 +567,31 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     try {
       boolean repeated = texts.text(Tags.POSS_DUP_FLAG).equals("Y");
       long nowNs = context.clock().timeNs();
-      long sentNs = time(message, repeated ? Tags.ORIG_SENDING_TIME : Tags.SENDING_TIME, 0, nowNs);
-      long namedNs = time(message, Tags.TRANSACT_TIME, sentNs, sentNs);
-      // Nothing happens after the message that tells of it.
-      long latestNs = Math.max(sentNs, nowNs);
-      long timeNs = namedNs - latestNs > SKEW_NS ? latestNs : namedNs;
-      Optional<Execution> execution = reports.read(texts, this::raw, timeNs);
+      int sentTag = repeated ? Tags.ORIG_SENDING_TIME : Tags.SENDING_TIME;
+      long sentNs =
+          message.has(sentTag) ? context.clock().believe(message.timeNs(sentTag, nowNs)) : 0;
+      Optional<Execution> execution =
+          reports.read(texts, this::raw, in -> eventTime(in, sentNs, nowNs));
       boolean isEcho =
           message.type().equals(MsgTypes.HEARTBEAT)
               && message.text(Tags.TEST_REQ_ID).equals(echoId());
       return new Arrival(sentNs, execution, isEcho, "");
     } catch (MalformedException e) {
       String flaw = reports.onFlaw(texts, String.valueOf(e.getMessage()));
-      return new Arrival(0, Optional.empty(), false, flaw);
+      return !flaw.isEmpty() && context.venue().dropCopyLogins().contains(login)
+          ? new Arrival(0, reports.readFlawedCopy(texts, flaw, context.clock().timeNs()), false, "")
+          : new Arrival(0, Optional.empty(), false, flaw);
     }
   }
 
-  /** {@code nearNs} supplies the fraction that a time in whole seconds lacks. */
-  private long time(Fields message, int tag, long otherwiseNs, long nearNs) {
-    return !message.has(tag) ? otherwiseNs : context.clock().believe(message.timeNs(tag, nearNs));
+  /** Reads a report as its dialect has translated it. */
+  private long eventTime(FixFields in, long sentNs, long nowNs) {
+    String text = in.text(Tags.TRANSACT_TIME);
+    long namedNs =
+        text.isEmpty() ? sentNs : context.clock().believe(FixValues.timestampNs(text, sentNs));
+    // Nothing happens after the message that tells of it.
+    long latestNs = Math.max(sentNs, nowNs);
+    return namedNs - latestNs > SKEW_NS ? latestNs : namedNs;
   }
 
   @Override

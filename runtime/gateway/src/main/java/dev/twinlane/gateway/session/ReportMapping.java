@@ -2,7 +2,6 @@ package dev.twinlane.gateway.session;
 
 import dev.twinlane.adapter.FixDialect;
 import dev.twinlane.adapter.FixFields;
-import dev.twinlane.api.Reason;
 import dev.twinlane.api.Side;
 import dev.twinlane.gateway.FixSettings;
 import dev.twinlane.gateway.OrderSettings;
@@ -243,26 +242,6 @@ final class ReportMapping {
     return symbolOfOrder(in) >= 0
         || Book.parse(in.text(Tags.CL_ORD_ID)).isPresent()
         || Book.parse(in.text(Tags.ORIG_CL_ORD_ID)).isPresent();
-  }
-
-  /** Returns only that a leg of an order has been reported. */
-  static Execution unreadLeg(FixFields in, long timeNs) {
-    return new Execution(
-        Kind.INCONCLUSIVE,
-        in.text(Tags.CL_ORD_ID),
-        in.text(Tags.ORIG_CL_ORD_ID),
-        0,
-        timeNs,
-        false,
-        -1,
-        Side.BUY,
-        0,
-        0,
-        0,
-        Execution.UNSTATED,
-        Reason.NONE,
-        Report.Details.NONE,
-        Execution.Facts.OF_A_LEG);
   }
 
   private static boolean isLeg(FixFields in) {

@@ -5,11 +5,13 @@ import dev.twinlane.gateway.fix.MsgTypes;
 import dev.twinlane.gateway.fix.Tags;
 import dev.twinlane.gateway.state.report.Execution;
 import dev.twinlane.io.MalformedException;
+import dev.twinlane.wire.Report;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 
 /**
  * Decides what becomes of each message of one order connection. It goes to the books, or an alarm
@@ -40,19 +42,23 @@ final class ReportReader {
    * Returns what a message says of an order, if anything. Throws {@link MalformedException} if it
    * lacks what the books need, or the dialect fails on it.
    *
-   * @param timeNs when the event took place
+   * @param eventTime reads from the translated message when its event took place
    */
-  Optional<Execution> read(FixFields message, Supplier<byte[]> raw, long timeNs) {
+  Optional<Execution> read(
+      FixFields message, Supplier<byte[]> raw, ToLongFunction<FixFields> eventTime) {
     if (isOfTheSession(message.text(Tags.MSG_TYPE))) {
       return Optional.empty();
     }
     try {
       FixFields in = mapping.translate(message);
-      var event = new ReportMapping.Event(message, transcript.text(raw.get()), timeNs, transcript);
-      if (concernsOrders(in.text(Tags.MSG_TYPE))) {
-        return readReport(in, event);
-      } else if (isBust(in) && mapping.readsSecondhand(in)) {
-        return Optional.of(mapping.decode(asBust(in), event, true));
+      boolean isReport = concernsOrders(in.text(Tags.MSG_TYPE));
+      if (isReport || (isBust(in) && mapping.readsSecondhand(in))) {
+        long timeNs = eventTime.applyAsLong(in);
+        var event =
+            new ReportMapping.Event(message, transcript.text(raw.get()), timeNs, transcript);
+        return isReport
+            ? readReport(in, event)
+            : Optional.of(mapping.decode(asBust(in), event, true));
       }
       onUnread(in, "the gateway does not read that type, and no dialect translates it");
       return Optional.empty();
@@ -63,15 +69,44 @@ final class ReportReader {
     }
   }
 
-  /** Hears that a message cannot be read. Returns why that stops the login, or empty. */
+  /**
+   * Hears that a message cannot be read. Returns why that stops the login, or empty. A type of the
+   * venue's own may be a report, which only its dialect could have told.
+   */
   String onFlaw(FixFields message, String flaw) {
     String type = message.text(Tags.MSG_TYPE);
-    if (concernsOrders(type)) {
-      return flaw;
-    } else if (!isOfTheSession(type)) {
+    if (NOTICES.contains(type) || type.equals(TRADE_CAPTURE_REPORT)) {
       onUnread(message, flaw);
+      return "";
     }
-    return "";
+    return isOfTheSession(type) ? "" : flaw;
+  }
+
+  /**
+   * Returns the names in a drop copy's report that cannot be read, if that may be of a trade. The
+   * books do not need a copy, and a stranger's may be in any symbol, so it stops no login.
+   */
+  Optional<Execution> readFlawedCopy(FixFields in, String flaw, long timeNs) {
+    boolean trades =
+        !in.text(Tags.LAST_QTY).matches("[0.]*")
+            || !in.text(Tags.EXEC_REF_ID).isEmpty()
+            || !concernsOrders(in.text(Tags.MSG_TYPE));
+    Report.Details details =
+        new Report.Details(
+            in.text(Tags.EXEC_ID),
+            transcript.text(flaw),
+            "",
+            in.text(Tags.ORDER_ID),
+            in.text(Tags.EXEC_REF_ID),
+            "",
+            "",
+            "");
+    String id = in.text(Tags.CL_ORD_ID);
+    return trades
+        ? Optional.of(
+            Execution.unreadTrade(
+                id, in.text(Tags.ORIG_CL_ORD_ID), timeNs, in.text(Tags.SYMBOL), details))
+        : Optional.empty();
   }
 
   private Optional<Execution> readReport(FixFields in, ReportMapping.Event event) {
@@ -85,7 +120,9 @@ final class ReportReader {
       return Optional.of(news);
     } catch (MalformedException e) {
       if (mapping.isLegOfAnother(in)) {
-        return Optional.of(ReportMapping.unreadLeg(in, event.timeNs()));
+        return Optional.of(
+            Execution.unreadLeg(
+                in.text(Tags.CL_ORD_ID), in.text(Tags.ORIG_CL_ORD_ID), event.timeNs()));
       } else if (!mapping.isOfAStranger(in)) {
         throw e;
       }

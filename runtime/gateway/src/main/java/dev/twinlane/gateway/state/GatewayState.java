@@ -3,6 +3,7 @@ package dev.twinlane.gateway.state;
 import dev.twinlane.gateway.former.FormerRelease;
 import dev.twinlane.gateway.former.LostWriteCount;
 import dev.twinlane.gateway.state.fill.FillSearch;
+import dev.twinlane.gateway.state.fill.KeptCopies;
 import dev.twinlane.gateway.state.login.Connections;
 import dev.twinlane.gateway.state.login.Holding;
 import dev.twinlane.gateway.state.login.Login;
@@ -19,6 +20,7 @@ import dev.twinlane.gateway.state.order.Transitions;
 import dev.twinlane.gateway.state.order.Uncancelled;
 import dev.twinlane.gateway.state.report.Answers;
 import dev.twinlane.gateway.state.report.Copies;
+import dev.twinlane.gateway.state.report.CopyJudge;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.io.Site;
 import dev.twinlane.io.Versions;
@@ -43,6 +45,7 @@ public final class GatewayState {
   private List<Login> loginsInOrder = List.of();
   private final List<String> venues = new ArrayList<>();
   private final List<List<Login>> loginsByVenue = new ArrayList<>();
+  private final List<KeptCopies> copiesByVenue = new ArrayList<>();
   private final Feed feed;
   private final ReportStream reports;
   private final Book book;
@@ -83,6 +86,7 @@ public final class GatewayState {
       login(saved.logins().get(i).holding().login()).requests.pace.load(saved.paces().get(i));
     }
     venues.addAll(saved.venues());
+    saved.copies().forEach(one -> copiesByVenue.add(new KeptCopies(one)));
     sortLogins();
     feed = new Feed(saved.feed(), effects);
     reports = new ReportStream(saved.reports(), feed, this::isAtLeast4);
@@ -140,7 +144,8 @@ public final class GatewayState {
             symbols,
             version() < 5
                 ? List.of()
-                : logins.values().stream().map(login -> login.requests.pace.saved()).toList());
+                : logins.values().stream().map(login -> login.requests.pace.saved()).toList(),
+            judgesCopies() ? copiesByVenue.stream().map(KeptCopies::saved).toList() : List.of());
     return () -> rest.pack(savedBook.get());
   }
 
@@ -234,6 +239,9 @@ public final class GatewayState {
     loginsByVenue.clear();
     venues.forEach(name -> loginsByVenue.add(new ArrayList<>()));
     logins.values().forEach(login -> loginsByVenue.get(login.venue()).add(login));
+    while (copiesByVenue.size() < venues.size()) {
+      copiesByVenue.add(new KeptCopies(KeptCopies.Saved.EMPTY));
+    }
   }
 
   /** Returns the holding of an order login, which is free if it was never heard of. */
@@ -304,7 +312,20 @@ public final class GatewayState {
   }
 
   public Copies copies() {
-    return new Copies(book);
+    return new Copies(this, book);
+  }
+
+  /** Returns whether the log keeps and judges copies, and not the holders of the drop copies. */
+  public boolean judgesCopies() {
+    return version() >= KeptCopies.SINCE;
+  }
+
+  public CopyJudge copyJudge() {
+    return new CopyJudge(this, book, appliers.answers(), effects);
+  }
+
+  public KeptCopies keptCopies(int venue) {
+    return copiesByVenue.get(venue);
   }
 
   public long restingOrders() {
@@ -436,6 +457,9 @@ public final class GatewayState {
       appliers.answers().query(login);
       login.onTime(timeNs, feed, anyUnheard);
       readUpToNs = Math.min(readUpToNs, login.hearing.readUpToNs());
+    }
+    if (judgesCopies()) {
+      copyJudge().onPulse();
     }
     reports.onCompleteUpTo(Math.min(readUpToNs, appliers.answers().bookedUpToNs()));
     feed.onTime(timeNs);

@@ -1,6 +1,7 @@
 package dev.twinlane.gateway.state;
 
 import dev.twinlane.gateway.former.LostWriteCount;
+import dev.twinlane.gateway.state.fill.KeptCopies;
 import dev.twinlane.gateway.state.login.Login;
 import dev.twinlane.gateway.state.login.Pace;
 import dev.twinlane.gateway.state.order.Book;
@@ -26,7 +27,12 @@ import java.util.zip.DeflaterOutputStream;
 import java.util.zip.Inflater;
 import java.util.zip.InflaterInputStream;
 
-/** A {@link GatewayState} as it is stored. {@code paces} are those of its logins, in order. */
+/**
+ * A {@link GatewayState} as it is stored.
+ *
+ * @param paces those of its logins, in order
+ * @param copies by venue
+ */
 record Summary(
     Version version,
     long position,
@@ -42,7 +48,8 @@ record Summary(
     long ownCancels,
     boolean awaitsAuction,
     SymbolTable symbols,
-    @Since(8) List<Pace.Saved> paces) {
+    @Since(8) List<Pace.Saved> paces,
+    @Since(9) List<KeptCopies.Saved> copies) {
   static final Summary EMPTY =
       new Summary(
           new Version(0, ""),
@@ -59,6 +66,7 @@ record Summary(
           0,
           false,
           SymbolTable.EMPTY,
+          List.of(),
           List.of());
 
   private static final int BUFFER_BYTES = 32 << 10;
@@ -96,7 +104,8 @@ record Summary(
         ownCancels,
         awaitsAuction,
         symbols,
-        paces);
+        paces,
+        copies);
   }
 
   /** It must fit into a full disk's reserve, and its orders and fills are much alike. */

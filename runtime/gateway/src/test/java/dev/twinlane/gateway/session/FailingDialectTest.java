@@ -1,5 +1,6 @@
 package dev.twinlane.gateway.session;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.twinlane.adapter.FixDialect;
@@ -7,12 +8,15 @@ import dev.twinlane.adapter.FixFields;
 import dev.twinlane.adapter.FixRequest;
 import dev.twinlane.adapter.StandardDialect;
 import dev.twinlane.gateway.FixSettings;
+import dev.twinlane.gateway.fix.FixValues;
 import dev.twinlane.gateway.state.login.Outgoing;
+import dev.twinlane.gateway.state.report.Execution;
 import dev.twinlane.io.MalformedException;
 import dev.twinlane.wire.Instrument;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.SymbolTable;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Whatever a dialect throws is a flaw of one message, which stops no more than its login. */
@@ -44,11 +48,40 @@ class FailingDialectTest {
 
   @Test
   void inAReport() {
-    ReportMapping mapping = new ReportMapping(venue, tickers, dialect, () -> 4, id -> -1);
-    var reader = new ReportReader(mapping, new Transcript(List.of()), "A", alarm -> {});
-    assertThatThrownBy(() -> reader.read(tag -> "8", () -> new byte[0], 0))
+    assertThatThrownBy(() -> readerOf(dialect).read(tag -> "8", () -> new byte[0], in -> 0))
         .isInstanceOf(MalformedException.class)
         .hasMessageContaining("StackOverflowError");
+  }
+
+  @Test
+  void inATypeOfTheVenuesOwnButNotInANotice() {
+    assertThat(readerOf(dialect).onFlaw(tag -> "UCC", "it threw")).isEqualTo("it threw");
+    assertThat(readerOf(dialect).onFlaw(tag -> "B", "it threw")).isEmpty();
+  }
+
+  @Test
+  void aTimeThatOnlyTheDialectCanReadIsNoFlaw() {
+    Map<Integer, String> report = Map.of(35, "8", 150, "0", 14, "0", 151, "9", 60, "in seconds");
+    FixDialect translating =
+        new StandardDialect() {
+          @Override
+          public FixFields decode(FixFields message) {
+            return tag -> tag == 60 ? "19700101-00:00:07.000" : message.text(tag);
+          }
+        };
+    assertThat(
+            readerOf(translating)
+                .read(
+                    tag -> report.getOrDefault(tag, ""),
+                    () -> new byte[0],
+                    in -> FixValues.timestampNs(in.text(60))))
+        .map(Execution::timeNs)
+        .contains(7_000_000_000L);
+  }
+
+  private ReportReader readerOf(FixDialect one) {
+    ReportMapping mapping = new ReportMapping(venue, tickers, one, () -> 4, id -> -1);
+    return new ReportReader(mapping, new Transcript(List.of()), "A", alarm -> {});
   }
 
   @Test

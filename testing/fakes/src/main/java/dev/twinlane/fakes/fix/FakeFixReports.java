@@ -45,10 +45,13 @@ final class FakeFixReports {
     if (quirks.any()) {
       body += "39=" + order.status() + "|60=" + FakeFixMessage.time(nowNs + strayNs) + "|";
     }
-    order.reports.add(new FakeFixOrder.Told(nowNs, new FakeFixMessage(body)));
+    FakeFixOrder.Told told = new FakeFixOrder.Told(nowNs, new FakeFixMessage(body));
+    order.reports.add(told);
     listener.accept(body);
     order.session.strayNs = strayNs != 0 && environment.random().nextBoolean() ? strayNs : 0;
-    order.session.send("8", body);
+    if (dropCopy.leavesToTheLogin(told.body())) {
+      order.session.send("8", body);
+    }
     order.session.strayNs = 0;
     dropCopy.copy(body);
     for (FakeFixSession other : orderLogins) {
@@ -78,6 +81,7 @@ final class FakeFixReports {
   void repeat(FakeFixOrder order, int from) {
     order.reports.stream()
         .skip(from)
+        .filter(told -> dropCopy.leavesToTheLogin(told.body()))
         .forEach(told -> order.session.send("8", told.body().text() + "97=Y|"));
   }
 

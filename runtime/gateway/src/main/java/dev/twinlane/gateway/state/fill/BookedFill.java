@@ -102,6 +102,11 @@ public record BookedFill(
     return quantity == news.lastQuantity() && price == news.priceFor(order());
   }
 
+  public BookedFill withId(String other) {
+    return new BookedFill(
+        login, other, root, timeNs, quantity, price, stands, successor, clientMark, venueMark);
+  }
+
   public BookedFill replacedBy(String correction) {
     return new BookedFill(
         login, id, root, timeNs, quantity, price, false, correction, clientMark, venueMark);

@@ -164,6 +164,17 @@ public final class Executions {
     }
   }
 
+  /** Gives a fill that was booked from a copy the ExecID that an order login has told. */
+  public void rename(BookedFill copied, BookedFill told) {
+    BookedFill now =
+        withId(copied.id()).filter(one -> one.isOf(copied.order())).findAny().orElse(null);
+    if (now != null) {
+      remove(Name.of(now));
+    }
+    boolean isAmended = now != null && !now.stands();
+    put(now != null && isAmended ? told.replacedBy(now.successor()) : told, isAmended, true);
+  }
+
   public void remove(BookedFill.Key key) {
     byId.getOrDefault(key.id(), Map.of()).keySet().stream()
         .filter(name -> name.key.equals(key))

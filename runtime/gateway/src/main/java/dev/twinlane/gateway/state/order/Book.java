@@ -257,12 +257,6 @@ public final class Book {
     return names.find(id);
   }
 
-  /** Returns whether an ID finds an order whose login is lost. It changes nothing. */
-  public boolean isOnALostLogin(String id) {
-    LiveOrder order = names.find(id);
-    return order != null && order.login.standing.isLost();
-  }
-
   /** Returns the symbol of the order that an ID finds, or -1. It changes nothing. */
   public int symbolOf(String id) {
     LiveOrder order = names.find(id);

@@ -90,10 +90,18 @@ public class Answers {
   }
 
   private void onCopy(Login login, Execution news) {
-    LiveOrder order = find(login, news);
-    if (order == null || !order.login.standing.isLost() || !Copies.isNextStep(order, news)) {
+    if (state.judgesCopies()) {
+      state.copyJudge().onCopy(login, news);
       return;
     }
+    LiveOrder order = find(login, news);
+    if (order != null && order.login.standing.isLost() && Copies.isNextStep(order, news)) {
+      readCopy(login, order, news);
+    }
+  }
+
+  /** Reads a copy that is its order's next step. */
+  void readCopy(Login login, LiveOrder order, Execution news) {
     Request named = order.awaited(news.clientOrderId());
     if (named != null && named.kind() == Order.Kind.REPLACE) {
       // What its own login tells of the time before must not undo the new terms.

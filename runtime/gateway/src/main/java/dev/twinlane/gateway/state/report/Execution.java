@@ -39,6 +39,10 @@ public record Execution(
     @Since(2) Facts facts) {
   public static final long UNSTATED = -1;
 
+  /** A report that says nothing. */
+  public static final Execution NOTHING =
+      bare(Kind.INCONCLUSIVE, "", "", 0, Report.Details.NONE, Facts.NONE);
+
   /** The cluster version from which every report is checked against the books. */
   public static final int CHECKED_FROM = 4;
 
@@ -69,13 +73,13 @@ public record Execution(
       boolean uncompared,
       boolean anew,
       @Since(8) Clues clues) {
-    public static final Facts NONE = bare(false);
-    public static final Facts OF_A_LEG = bare(true);
+    public static final Facts NONE = bare("", false);
+    public static final Facts OF_A_LEG = bare("", true);
 
-    private static Facts bare(boolean leg) {
+    private static Facts bare(String ticker, boolean leg) {
       return new Facts(
           Status.UNSTATED,
-          "",
+          ticker,
           List.of(),
           false,
           leg,
@@ -122,6 +126,47 @@ public record Execution(
     /** {@link Endings} reads this and the next as ended or as resting. */
     DONE_FOR_DAY,
     CALCULATED
+  }
+
+  /** Returns only that a leg of an order has been reported. */
+  public static Execution unreadLeg(String id, String originalId, long timeNs) {
+    return bare(Kind.INCONCLUSIVE, id, originalId, timeNs, Report.Details.NONE, Facts.OF_A_LEG);
+  }
+
+  /** Returns a copied trade of which only the names can be read. Its reason says why. */
+  public static Execution unreadTrade(
+      String id, String originalId, long timeNs, String ticker, Report.Details details) {
+    return bare(Kind.FILL, id, originalId, timeNs, details, Facts.bare(ticker, false));
+  }
+
+  private static Execution bare(
+      Kind kind, String id, String originalId, long timeNs, Report.Details details, Facts facts) {
+    return new Execution(
+        kind,
+        id,
+        originalId,
+        0,
+        timeNs,
+        false,
+        -1,
+        Side.BUY,
+        0,
+        0,
+        0,
+        UNSTATED,
+        Reason.NONE,
+        details,
+        facts);
+  }
+
+  /** See {@link #unreadTrade}. Any other fill has a quantity. */
+  public boolean isUnreadTrade() {
+    return kind == Kind.FILL && lastQuantity == 0;
+  }
+
+  /** Returns what a correction puts in the place of its fill, or 0 for a bust. */
+  long correctedQuantity() {
+    return kind == Kind.CORRECTED ? lastQuantity : 0;
   }
 
   /** Returns {@link #lastPrice} in the scale of an order's own symbol. */

@@ -5,11 +5,13 @@ import dev.twinlane.gateway.state.Effects;
 import dev.twinlane.gateway.state.GatewayState;
 import dev.twinlane.gateway.state.ReportStream.Occasion;
 import dev.twinlane.gateway.state.fill.BookedFill;
+import dev.twinlane.gateway.state.fill.Differences;
 import dev.twinlane.gateway.state.fill.Executions;
 import dev.twinlane.gateway.state.fill.Executions.Waiting;
 import dev.twinlane.gateway.state.fill.FillFinder;
 import dev.twinlane.gateway.state.fill.FillFinder.Finding;
 import dev.twinlane.gateway.state.fill.FillSearch;
+import dev.twinlane.gateway.state.fill.KeptCopies;
 import dev.twinlane.gateway.state.login.Login;
 import dev.twinlane.gateway.state.order.Book;
 import dev.twinlane.gateway.state.order.LiveOrder;
@@ -43,6 +45,7 @@ public final class Trades {
   private final Transitions transitions;
   private final Totals totals;
   private final Endings endings;
+  private final CopiedFills copiedFills;
   private final Effects effects;
   private final Consumer<LiveOrder> settled;
 
@@ -68,18 +71,21 @@ public final class Trades {
     this.effects = effects;
     this.settled = settled;
     executions = book.executions;
+    copiedFills = new CopiedFills(state, book);
   }
 
   void read(Login login, Execution news) {
     LiveOrder order = book.find(login, news);
-    boolean mayHaveSeemedTo = order == null || order.recounted;
-    if (news.kind() != Execution.Kind.FILL && mayHaveSeemedTo && !login.countsAnew) {
-      state.loginsAt(login.venue()).forEach(Login::doubtThatItCountsAnew);
+    if (news.kind() != Execution.Kind.FILL) {
+      doubtThatItCountsAnew(login, order);
+    } else if (!login.standing.isDropCopy) {
+      copiedFills.onTold(login, order, news);
     }
     if (order != null) {
       LiveOrder.Request named = order.awaited(news.clientOrderId());
       transitions.onHeard(order, news, named);
-      if (login == order.login && news.kind() == Execution.Kind.FILL) {
+      if (login == order.login
+          && (news.kind() == Execution.Kind.FILL || mayBeCopied(order, news))) {
         catchUpWithCopies(order, news);
       }
       transitions.acceptIfNew(order, news.occasion().implied());
@@ -89,6 +95,27 @@ public final class Trades {
         order.shownId = named.id();
       }
     }
+    decideOrWait(login, order, news);
+  }
+
+  /** Takes of a bust from a drop copy only what it says of its fill, and perhaps of the totals. */
+  void readCopiedBust(Login login, Execution news) {
+    LiveOrder order = book.find(login, news);
+    doubtThatItCountsAnew(login, order);
+    decideOrWait(login, order, news);
+  }
+
+  private void doubtThatItCountsAnew(Login login, @Nullable LiveOrder busted) {
+    if ((busted == null || busted.recounted) && !login.countsAnew) {
+      state.loginsAt(login.venue()).forEach(Login::doubtThatItCountsAnew);
+    }
+  }
+
+  private boolean mayBeCopied(LiveOrder order, Execution bust) {
+    return totals.mayGetCopiedBusts(order) && !bust.resent() && !bust.facts().clues().untotalled();
+  }
+
+  private void decideOrWait(Login login, @Nullable LiveOrder order, Execution news) {
     BookedFill.Key heard = new BookedFill.Key(login.name(), news.symbol(), news.side(), "");
     Waiting trade = decide(new Waiting(heard, news, state.timeNs(), false));
     if (trade == null) {
@@ -112,7 +139,7 @@ public final class Trades {
   }
 
   /**
-   * Once an order's own login reaches the fill that another has told, that fill's totals hold
+   * Once an order's own login reaches the trade that another has told, that trade's totals hold
    * again, even if a stray timestamp has made an earlier report pass for a later one.
    */
   private void catchUpWithCopies(LiveOrder order, Execution fill) {
@@ -121,6 +148,7 @@ public final class Trades {
     }
     order.copiedId = "";
     order.copiedUpToNs = 0;
+    order.bustedInDoubt = totals.mayGetCopiedBusts(order) ? 0 : order.bustedInDoubt;
     if (fill.filledQuantity() != order.filledQuantity) {
       order.owedQuantity = 0;
       totals.recount(order, fill.filledQuantity());
@@ -183,9 +211,12 @@ public final class Trades {
   }
 
   long waitingSinceNs() {
-    return executions.waiting.isEmpty()
-        ? Long.MAX_VALUE
-        : executions.waiting.get(0).news().timeNs();
+    long sinceNs =
+        executions.waiting.isEmpty() ? Long.MAX_VALUE : executions.waiting.get(0).news().timeNs();
+    for (int venue = 0; venue < state.venues().size(); venue++) {
+      sinceNs = Math.min(sinceNs, state.keptCopies(venue).lackingSinceNs());
+    }
+    return sinceNs;
   }
 
   /** Deals with a trade, or returns it with the execution ID that it must wait for. */
@@ -241,11 +272,38 @@ public final class Trades {
       onRepeat(order, news);
     } else if (order.leavesQuantity - news.lastQuantity() == news.leavesQuantity()) {
       fill(login, order, news);
+    } else if (totals.mayGetCopiedBusts(order)) {
+      state
+          .keptCopies(login.venue())
+          .keep(new KeptCopies.Copy(login.name(), news, state.timeNs()), true);
     } else {
-      login.stop(
-          "the fill %s of %s has a new ID, but the order's totals leave no room for it, so it is not booked"
-              .formatted(news.details().executionId(), order.ids.get(0)));
+      stopForLackOfRoom(login, order, news);
     }
+  }
+
+  private static void stopForLackOfRoom(Login login, LiveOrder order, Execution fill) {
+    login.stop(
+        "the fill %s of %s has a new ID, but the order's totals leave no room for it, so it is not booked"
+            .formatted(fill.details().executionId(), order.ids.get(0)));
+  }
+
+  /**
+   * Books a fill for which its order had no room, once a copied bust has made some. Returns whether
+   * its wait is over.
+   */
+  boolean settlesDoubted(
+      Login login, @Nullable LiveOrder order, Execution news, boolean isOverdue) {
+    if (order == null || order.recalled) {
+      decideOrWait(login, order, news);
+    } else if (!order.recounted) {
+      if (isOverdue) {
+        stopForLackOfRoom(login, order, news);
+      }
+      return isOverdue;
+    } else if (!new FillFinder(state, book, login, order, news).isRecentRepeat()) {
+      fill(login, order, news, news.timeNs() < order.toldNs);
+    }
+    return true;
   }
 
   /** Of a repeat, only its word that the order is done counts. */
@@ -260,14 +318,22 @@ public final class Trades {
   }
 
   private void fill(Login login, LiveOrder order, Execution news) {
+    fill(login, order, news, false);
+  }
+
+  /** {@code isCounted} says that its order has gone on from later totals. */
+  private void fill(Login login, LiveOrder order, Execution news, boolean isCounted) {
     BookedFill booked = BookedFill.of(order.login.name(), order.root, news);
     executions.put(booked, false, true);
+    if (isOfAJudgedCopy(login)) {
+      copiedFills.onBooked(login, news, booked);
+    }
     order.login.filledNs = state.timeNs();
     Occasion at = news.occasion().because(order.ended ? Reason.AFTER_END : Reason.NONE);
     long rest =
         order.leavesQuantity
             - Math.max(news.lastQuantity(), news.filledQuantity() - order.filledQuantity);
-    boolean isLatest = totals.onFill(login, order, news);
+    boolean isLatest = !isCounted && totals.onFill(login, order, news);
     Status status = news.facts().status();
     boolean cancelsTheRest =
         isLatest
@@ -388,7 +454,7 @@ public final class Trades {
             ? fill.stands()
             : news.lastQuantity() == 0
                 || chain.stream().anyMatch(one -> one.quantity() == news.lastQuantity());
-    if (!repeat && !fits && news.facts().clues().secondhand()) {
+    if (!repeat && !fits && (news.facts().clues().secondhand() || isOfAJudgedCopy(login))) {
       leaveUnbooked(login, news);
     } else if (!repeat && !fits) {
       login.stop(
@@ -405,14 +471,30 @@ public final class Trades {
               ? named
               : recall(state.login(fill.login()), fill.order(), news);
       bust(order, fill, news, corrects);
-      if (!trade.orderUpdated()) {
+      if (isOfAJudgedCopy(login)) {
+        updateTotalsByACopy(order, fill, news);
+      } else if (!trade.orderUpdated()) {
         updateTotals(order, fill, news, trade.hasWaited());
       }
       settled.accept(order);
-    } else {
+    } else if (!isOfAJudgedCopy(login)) {
       onRepeatedBust(book.find(login, news), news);
     }
     return null;
+  }
+
+  private boolean isOfAJudgedCopy(Login login) {
+    return login.standing.isDropCopy && state.judgesCopies();
+  }
+
+  private void updateTotalsByACopy(LiveOrder order, BookedFill busted, Execution news) {
+    boolean isUnprovenEnd =
+        order.rests() && news.resting() == 0 && !new Proofs(news, order, null, true).proveTheEnd();
+    if (totals.onCopiedBust(order, busted, news) && !isUnprovenEnd) {
+      takeLeaves(order, news);
+    } else {
+      endings.ask(order);
+    }
   }
 
   /** A venue may tell of a bust in a trade report first, and only then of what rests. */
@@ -438,11 +520,10 @@ public final class Trades {
   /** While a bust has waited, later reports of a resting order may have said more. */
   private void updateTotals(LiveOrder order, BookedFill busted, Execution news, boolean hasWaited) {
     if (order.isAheadOf(news)) {
-      long more =
-          news.kind() == Execution.Kind.CORRECTED ? news.lastQuantity() - busted.quantity() : 0;
+      long more = news.correctedQuantity() - busted.quantity();
       order.owedQuantity -= Math.max(0, Math.min(more, order.owedQuantity));
     }
-    long newQuantity = news.kind() == Execution.Kind.CORRECTED ? news.lastQuantity() : 0;
+    long newQuantity = news.correctedQuantity();
     if ((hasWaited && order.rests()) || order.isAheadOf(news)) {
       totals.recount(order, order.filledQuantity);
       endings.ask(order);
@@ -464,9 +545,14 @@ public final class Trades {
     }
   }
 
-  /** A trade report may only repeat a bust under an ID of another series, so it stops no login. */
+  /** A copy or a trade report may only repeat a bust under another ID, so it stops no login. */
   private void leaveUnbooked(Login login, Execution news) {
-    if (news.facts().clues().secondhand()) {
+    if (isOfAJudgedCopy(login)) {
+      state
+          .keptCopies(login.venue())
+          .differences
+          .add(login.name(), news, Differences.Kind.LACKING, state.timeNs());
+    } else if (news.facts().clues().secondhand()) {
       effects.onAlarm(
           "a trade report on %s takes back the fill \"%s\" of %s, which fits none here; check the positions"
               .formatted(login.name(), news.details().refersTo(), news.clientOrderId()));
