@@ -23,6 +23,8 @@ Strategies hear a gap, and an alarm names the feed and the cause. A failure to m
 | Catching around each callback of each handler | The handler's state is unknown after an exception, and the next feature would add a callback without the guard. |
 | Ignoring an uncaught exception on any thread that is not Twinlane's | The library would be dead, and the feed silent until its heartbeat ran out. A thread group says which feed to restart. |
 
+**The first fix loaded the jar again at each restart (BF2).** A model testing it showed that a library with a native part then failed at both sites for good, since such a part loads into one class loader only. `Adapters` now keeps one loader for each jar.
+
 **Not contained.** A decoder that blocks, calls `System.exit`, or keeps enough to fill the heap. Nor FIX data in the gateway's log, which upgraded clusters keep until they set `data_handlers`.
 
 **Tests.** `FailingFeedTest` plays all three ways on real processes. `FeedTrialTest.aTickOfASymbolThatTheFeedLacksFailsItsDecoderEvenWithNoSize`.

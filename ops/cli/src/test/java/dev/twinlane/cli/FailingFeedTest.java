@@ -22,6 +22,9 @@ class FailingFeedTest {
       import java.util.*;
 
       public class Vendor implements FeedAdapter {
+        static {
+          System.out.println("the vendor is loaded");
+        }
         public String name() {
           return "vendor";
         }
@@ -136,6 +139,7 @@ class FailingFeedTest {
       assertThat(Files.readString(cluster.output(node)))
           .contains("an unknown message", "a tick has 1", "IndexOutOfBounds")
           .containsPattern("(?s)(the vendor is closed.*){3}")
+          .containsOnlyOnce("the vendor is loaded")
           .doesNotContain("STOPPED");
     }
   }

@@ -1,17 +1,28 @@
 package dev.twinlane.adapter;
 
+import java.io.File;
 import java.net.MalformedURLException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
 /** Finds adapters. */
 public final class Adapters {
+  /**
+   * A native library loads into one class loader only, so a handler that starts anew must find the
+   * same. A jar that has been replaced gets another.
+   */
+  private static final Map<Jar, ClassLoader> LOADERS = new ConcurrentHashMap<>();
+
+  private record Jar(Path path, long bytes, long changedMs) {}
+
   private Adapters() {}
 
   /**
@@ -54,6 +65,10 @@ public final class Adapters {
       throw new IllegalArgumentException(
           "the " + what + "'s jar " + jar + " is no file on this host");
     }
-    return new URLClassLoader(new URL[] {Path.of(jar).toUri().toURL()}, own);
+    File file = new File(jar);
+    URL[] urls = {file.toURI().toURL()};
+    return LOADERS.computeIfAbsent(
+        new Jar(file.toPath(), file.length(), file.lastModified()),
+        any -> new URLClassLoader(urls, own));
   }
 }

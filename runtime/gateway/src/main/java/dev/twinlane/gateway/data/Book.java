@@ -64,6 +64,11 @@ final class Book {
     return type == DataEntry.BID ? bids : type == DataEntry.OFFER ? offers : null;
   }
 
+  /** Returns whether the venue has sent any of it since it was last asked for. */
+  boolean isServed() {
+    return !awaitsSnapshot || !bids.isEmpty() || !offers.isEmpty();
+  }
+
   /** One symbol speaks for all only while the venue sends nothing but what was asked for. */
   boolean keepsToTheTop() {
     return !showsDepth && (habits.showsDepth ? ownTopConfirmed : habits.keepsToTheTop);

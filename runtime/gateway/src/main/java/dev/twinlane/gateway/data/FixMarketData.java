@@ -47,11 +47,6 @@ public final class FixMarketData implements MarketData {
 
   private static final int MOST_NUMBER_DIGITS = 5;
 
-  /** A refusal may pass, as one for the rate does, so the symbol is asked for again. */
-  private static final long FIRST_RETRY_NS = 5_000_000_000L;
-
-  private static final long LONGEST_RETRY_NS = 300_000_000_000L;
-
   private final Consumer<String> alarms;
 
   /** By number, the books that no operator has changed since they were configured. */
@@ -80,13 +75,8 @@ public final class FixMarketData implements MarketData {
   private final Map<Long, String> questionByNumber = new HashMap<>();
   private long questions;
 
-  /**
-   * The books whose subscriptions the venue has refused, since when, and for how long they wait.
-   */
-  private final Set<Book> refused = new LinkedHashSet<>();
-
-  private long refusedSinceNs;
-  private long retryNs = FIRST_RETRY_NS;
+  private final Refusals refusals = new Refusals();
+  private final Consumer<Book> askAgain = this::askAgain;
 
   /** {@code alarms} hears of data that cannot be used, and of refusals that end no connection. */
   public FixMarketData(List<Instrument> symbols, Consumer<String> alarms) {
@@ -104,7 +94,7 @@ public final class FixMarketData implements MarketData {
         bookByNumber.computeIfAbsent(
             symbol, any -> new Book(symbol, instrument, sideById, habits, teller));
     boolean followed = directory.drop(book) && book.instrument.name().equals(instrument.name());
-    followed &= !refused.remove(book);
+    followed &= !refusals.endWait(book);
     book.instrument = instrument;
     bookByRequest.put(requestId(book), book);
     if (symbol < plainBooks.length) {
@@ -212,17 +202,21 @@ public final class FixMarketData implements MarketData {
 
   @Override
   public void onTime(long nowNs, long patienceNs, TickSink ticks) {
-    if (refused.isEmpty()) {
-      refusedSinceNs = nowNs;
-    } else if (nowNs - refusedSinceNs >= retryNs) {
-      refused.stream().filter(directory::isFollowed).forEach(unasked::add);
-      refused.clear();
-      refusedSinceNs = nowNs;
-      retryNs = Math.min(LONGEST_RETRY_NS, 2 * retryNs);
-    }
+    refusals.onTime(nowNs, askAgain);
     teller.begin(ticks);
     teller.onTime(nowNs, patienceNs);
     teller.end();
+  }
+
+  private void askAgain(Book book) {
+    if (directory.isFollowed(book)) {
+      unasked.add(book);
+    }
+  }
+
+  @Override
+  public boolean takeMissedTicks() {
+    return refusals.takeMissedTicks();
   }
 
   @Override
@@ -341,7 +335,8 @@ public final class FixMarketData implements MarketData {
     }
     alarms.accept(refusal(refusal, book));
     if (wasServed) {
-      refused.add(book);
+      refusals.add(book);
+      book.awaitsSnapshot = true;
       long sentNs = FixValues.timestampNs(text(refusal, Tags.SENDING_TIME));
       for (BookSide side : List.of(book.bids, book.offers)) {
         side.clear();

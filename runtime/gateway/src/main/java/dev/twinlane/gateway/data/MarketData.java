@@ -29,6 +29,11 @@ public interface MarketData {
   /** Lets ticks go that have waited for longer than {@code patienceNs}, and notes what is due. */
   void onTime(long nowNs, long patienceNs, TickSink ticks);
 
+  /**
+   * Returns whether a refusal has cost a symbol ticks since the last call, so that a gap is due.
+   */
+  boolean takeMissedTicks();
+
   /** Tells every quote as it stands, for those who have missed ticks. */
   void retell(long timeNs, TickSink ticks);
 

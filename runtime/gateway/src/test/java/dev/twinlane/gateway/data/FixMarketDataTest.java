@@ -150,6 +150,34 @@ class FixMarketDataTest {
   }
 
   @Test
+  void aRefusalCostsAGapOnlyWhereTicksWereMissed() {
+    Iterator<FixWriter> requests = data.requests();
+    requests.forEachRemaining(asked -> {});
+    read(TOP);
+    read("35=Y 262=MD1");
+    assertThat(missesTicksBy(5)).as("it has never been served").isFalse();
+    assertThat(requests).toIterable().hasSize(1);
+    read("35=Y 262=MD1");
+    assertThat(missesTicksBy(14)).isFalse();
+    assertThat(requests).isExhausted();
+    assertThat(missesTicksBy(15)).isFalse();
+    assertThat(requests).toIterable().hasSize(1);
+
+    read(TOP.replace("AAA", "BBB"));
+    assertThat(missesTicksBy(16)).as("it is served at last").isTrue();
+    assertThat(missesTicksBy(17)).isFalse();
+    read("35=Y 262=MD1");
+    assertThat(missesTicksBy(18)).as("it is refused in mid-stream").isTrue();
+    assertThat(missesTicksBy(22)).isFalse();
+    assertThat(requests).toIterable().as("its wait has begun anew").hasSize(1);
+  }
+
+  private boolean missesTicksBy(long seconds) {
+    data.onTime(seconds * 1_000_000_000, 0, MarketData.TickSink.NOBODY);
+    return data.takeMissedTicks();
+  }
+
+  @Test
   void aListingIsAskedForAtOnceAndItsRefusalEndsNothing() {
     Iterator<FixWriter> requests = data.requests();
     requests.forEachRemaining(asked -> {});
