@@ -105,6 +105,26 @@ class ProvenEndsTest extends ScriptedOrder {
     assertThatItIsCancelled(id);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRejectionMeantTheOrderIfAllElseGetsAnAnswerOfItsOwn(boolean crossesAQuestion) {
+    accept();
+    if (crossesAQuestion) {
+      rig.venue.call(venue -> venue.session(login).disconnect());
+      rig.await(() -> !rig.session(login).heard("H").isEmpty());
+    } else {
+      rig.place(Order.Kind.CANCEL, id, 0);
+    }
+    report("150=8|39=8|14=0|151=0|");
+    refuse(last(), "37=V1|39=8|102=0|");
+    if (crossesAQuestion) {
+      rig.await(() -> rig.session(login).heard("H").size() == 2);
+      report("150=I|39=8|14=0|151=0|");
+    }
+    assertThatTheLoginsGoOn();
+    assertThat(story).endsWith("CANCELLED NEW, leaves 0");
+  }
+
   @Test
   void theSecondCopyOfARefusalCancelsNothing() {
     accept();

@@ -131,6 +131,9 @@ public final class LiveOrder extends Indexed {
   /** Whether the venue has called it calculated while a part of it rested. */
   public boolean restsCalculated;
 
+  /** Whether a rejection that may have meant something else has come since it was shown resting. */
+  public boolean calledRejected;
+
   /** The most that had filled when any of its unanswered replaces got its number. */
   public long filledAtReplace;
 
@@ -215,12 +218,16 @@ public final class LiveOrder extends Indexed {
     replacedMark = (int) fields.number(replacedMark);
     rescaled = fields.flag(rescaled);
     restsCalculated = fields.flag(restsCalculated);
-    if (fields.goesOn((filledAtReplace | crossCancelledNs | toldNs) != 0 || !crossIds.isEmpty())) {
+    if (fields.goesOn(
+        (filledAtReplace | crossCancelledNs | toldNs) != 0
+            || !crossIds.isEmpty()
+            || calledRejected)) {
       filledAtReplace = fields.number(filledAtReplace);
       crossIds = fields.texts(crossIds);
       crossCancelledNs = fields.number(crossCancelledNs);
       crossCancelledTotal = fields.number(crossCancelledTotal);
       toldNs = fields.number(toldNs);
+      calledRejected = fields.flag(calledRejected);
     }
   }
 

@@ -42,6 +42,14 @@ final class Endings {
       return news;
     }
     Proofs proofs = new Proofs(said, order, named, Reading.mayBeACopy(login, order, said));
+    if (said.kind() == Kind.REJECTED
+        && said.facts().status() == Status.REJECTED
+        && !said.facts().duplicate()
+        && named == null
+        && bearsItsId(said, order)) {
+      order.calledRejected = true;
+      onNotFound(order, order.asked ? Sign.HINT : Sign.CLAIM); // It may refuse the question.
+    }
     if (!proofs.proveTheEnd()) {
       return leaveOpen(news, order, named, proofs.restByTheBooks());
     }
@@ -249,6 +257,7 @@ final class Endings {
   static void onShownResting(LiveOrder order) {
     order.refusalSign = Sign.NONE;
     order.answerSign = Sign.NONE;
+    order.calledRejected = false;
   }
 
   /** Returns whether an order that a cancel has missed is known to be gone. */

@@ -44,15 +44,15 @@ public record Proofs(Execution news, LiveOrder order, @Nullable Request named, b
   }
 
   /**
-   * Returns whether the refusal of its cancel proves that an order is gone. It must call the order
-   * ended or unknown. An OrderID of NONE counts only if a question agrees, and not at the first
+   * Returns whether the refusal of its cancel proves that an order is gone. It may call the order
+   * ended or unknown. It may show that an earlier rejection meant the order, since the cancel has
+   * an answer of its own. An OrderID of NONE counts only if a question agrees, and not at the first
    * cancel, since some venues word every refusal so.
    */
   static boolean isGone(LiveOrder order) {
+    boolean unknownAgain = order.refusalSign == Sign.CLAIM && order.hasOutlivedACancel();
     return order.refusalSign == Sign.PROOF
-        || (order.refusalSign == Sign.CLAIM
-            && order.answerSign == Sign.CLAIM
-            && order.hasOutlivedACancel());
+        || (order.answerSign == Sign.CLAIM && (order.calledRejected || unknownAgain));
   }
 
   /** Returns what rests after the report, going by the fills and by what was asked for. */
