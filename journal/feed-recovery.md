@@ -41,7 +41,8 @@ The comparison with plain reference books got a GLIMPSE server. Its first 20 see
 - **Waiting for a snapshot delayed the end of a session** that had ended with messages missing. It no longer does.
 - [Five flaws](bugs/what-snapshots-found-in-the-feed.md) had needed a longer wait, or books that become whole again, to show.
 
-Of 1,000 seeds, one still differs from the reference. In seed 352, partial books miss the trade of an order that had replaced an unseen one 108 ms after the gap. No message had named its locate code by then, and the reference excuses such orders only for 100 ms.
+Of 1,000 seeds, only 352 then differed from the reference. Partial books missed the trade of an order that had replaced an unseen one 108 ms after the gap. No message had named its locate code by then, so no reader could have told the symbol.
+The reference had excused any order of the first 100 ms. It now excuses one only if it, or the last message that named its symbol, is from before the gap. Seed 352 holds under that rule, and runs in CI.
 
 ## On real processes
 

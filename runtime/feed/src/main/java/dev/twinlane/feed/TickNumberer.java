@@ -36,7 +36,7 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
   /** It allows 31 million ticks a second, on average since the last leap. */
   static final long NS_PER_NUMBER = 32;
 
-  /** The wall clock only picks the date, and may be this far behind. */
+  /** The present only picks the date, and may be this far behind. */
   private static final long CLOCK_ERROR_NS = TimeUnit.HOURS.toNanos(1);
 
   /** A message whose time is further ahead of the venue's clock does not move time. */
@@ -140,7 +140,14 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
 
   /** Returns whether the tape shows every loss, and the feed's times are credible. */
   boolean isInStep() {
-    return due != Leap.LOSS && timeErrorNs() == 0;
+    // Until the venue's clock is seen to run, a date that only the machine's bears out must wait.
+    boolean unconfirmed = days.isKnown() && !days.runs() && timeNs > days.timeNs() + CLOCK_ERROR_NS;
+    return due != Leap.LOSS && timeErrorNs() == 0 && !unconfirmed;
+  }
+
+  /** Returns whether ticks have a later date than the venue, from a clock that was wrong. */
+  boolean isMisdated(long ticksNs) {
+    return days.aheadNs(ticksNs) > CLOCK_ERROR_NS;
   }
 
   /** Notes that the last message came straight from a line, so that its time should be now. */
@@ -151,6 +158,9 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
 
   /** Returns how far the feed's times are ahead of the venue's clock, or 0 if they are credible. */
   long timeErrorNs() {
+    if (isMisdated(timeNs)) {
+      return days.aheadNs(timeNs);
+    }
     return mistimedPackets == MISTIMED_PACKETS ? aheadNs : 0;
   }
 
@@ -399,7 +409,7 @@ final class TickNumberer implements MoldReceiver.Listener, TickSink {
 
   /** Returns the midnight from which a recent message counts its time. */
   long midnightBefore(long sinceMidnightNs) {
-    return midnightOf(environment.wallClockNs() + CLOCK_ERROR_NS - sinceMidnightNs);
+    return midnightOf(days.presentNs() + CLOCK_ERROR_NS - sinceMidnightNs);
   }
 
   private long midnightOf(long atNs) {

@@ -125,7 +125,9 @@ final class Twin implements LinkHandler, Agent {
     if (message instanceof TwinMessage.Standing told) {
       if (told.fingerprint() == fingerprint) {
         // A feed may start anew under its name, so the name alone does not tell sessions apart.
-        standing = numberer.hasLeft(told.numberer()) ? null : told;
+        boolean useless =
+            numberer.hasLeft(told.numberer()) || numberer.isMisdated(told.numberer().timeNs());
+        standing = useless ? null : told;
         if (standing != null) {
           compare(told);
         }

@@ -21,6 +21,11 @@ final class VenueDays implements LinkHandler, Agent {
   /** It spares nearly every message a reading of the clock. */
   private static final long READ_CLOCK_PAST_NS = 100_000_000;
 
+  /** The venue's clock, as it is told here, never lags by more once it runs. */
+  private static final long MOST_LAG_NS = 60_000_000_000L;
+
+  private static final long UNKNOWN = Long.MIN_VALUE;
+
   private final Environment environment;
   private final Dialer dialer;
   private final TreeMap<Integer, StreamMessage.Hours> days = new TreeMap<>();
@@ -35,6 +40,12 @@ final class VenueDays implements LinkHandler, Agent {
   private long reachedNs;
 
   private long wallClockNs;
+
+  /** How far the venue's clock was ahead of this process's own when it was last seen to run. */
+  private long runningOffsetNs = UNKNOWN;
+
+  /** The last time that the present link has told, or 0. */
+  private long toldNs;
 
   VenueDays(Environment environment, String endpoint) {
     this.environment = environment;
@@ -69,9 +80,23 @@ final class VenueDays implements LinkHandler, Agent {
       // A gateway that has just restarted tells the time at which it stopped.
       return timeNs <= reachedNs
           ? timeNs - reachedNs
-          : Math.max(0, timeNs - Math.max(reachedNs, environment.wallClockNs()));
+          : Math.max(0, timeNs - Math.max(reachedNs, presentNs()));
     }
     return timeNs - reachedNs;
+  }
+
+  boolean runs() {
+    return runningOffsetNs != UNKNOWN;
+  }
+
+  /** Returns the machine's time, as far as the venue's clock bears it out. */
+  long presentNs() {
+    long wallNs = environment.wallClockNs();
+    if (!runs()) {
+      return wallNs;
+    }
+    long venueNs = environment.nowNs() + runningOffsetNs;
+    return Math.max(venueNs, Math.min(wallNs, venueNs + MOST_LAG_NS));
   }
 
   /** Returns the day that opened last. */
@@ -112,10 +137,19 @@ final class VenueDays implements LinkHandler, Agent {
   }
 
   @Override
+  public void onOpen(Link link) {
+    toldNs = 0;
+  }
+
+  @Override
   public void onFrame(Link link, DirectBuffer buffer, int offset, int length) {
     StreamMessage message = StreamMessage.CODEC.decode(buffer, offset, length);
     if (message instanceof StreamMessage.Heartbeat heartbeat) {
       last = heartbeat;
+      if (toldNs != 0 && heartbeat.timeNs() > toldNs) {
+        runningOffsetNs = heartbeat.timeNs() - environment.nowNs();
+      }
+      toldNs = heartbeat.timeNs();
       offsetNs = Math.max(offsetNs, heartbeat.timeNs() - environment.nowNs());
       reachedNs = Math.max(reachedNs, heartbeat.timeNs());
       if (heartbeat.next() > 0) {

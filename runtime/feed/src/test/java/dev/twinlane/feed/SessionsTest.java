@@ -185,6 +185,36 @@ class SessionsTest {
     expectSizes(0, 7);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {24, -2})
+  void aSitesWrongClockDoesNotDateANewSession(int hours) {
+    trade(5, 10);
+    rig.world.node("south.log").jumpWallClock(Duration.ofHours(hours).toMillis());
+    turnSession();
+    trade(100, 10);
+
+    expectEachTradeOnce("open");
+    assertThat(rig.lane(SOUTH).ticks.lastEntry().getValue().timeNs()).isLessThan(rig.timeNs());
+  }
+
+  @Test
+  void aHandlerThatHadOnlyAWrongClockToGoByServesNoLaneAndLeadsNoTwin() {
+    rig.world.node("south.log").crash();
+    rig.world.node("south.log").jumpWallClock(Duration.ofDays(1).toMillis());
+    rig.world.network().cut("north.log", "south.log");
+    rig.world.network().cutOneWay("south.log", Names.EXCHANGE);
+    turnSession();
+    rig.world.node("south.log").restart();
+    trade(20, 10);
+    rig.world.network().healAll();
+    trade(200, 10);
+
+    expectEachTradeOnce(NORTH, "open");
+    assertThat(rig.lane(NORTH).latestNs).isLessThan(rig.timeNs());
+    assertThat(rig.lane(SOUTH).latestNs).isLessThan(rig.timeNs());
+    assertThat(rig.status(SOUTH).timeErrorNs()).isPositive();
+  }
+
   @Test
   void timeStandsOnceAHeartbeatIsOverdue() {
     trade(10, 10);

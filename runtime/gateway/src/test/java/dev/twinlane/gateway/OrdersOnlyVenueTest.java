@@ -8,6 +8,7 @@ import dev.twinlane.fakes.fix.FakeFixVenue;
 import dev.twinlane.gateway.fix.FixVersion;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.Instrument;
+import dev.twinlane.wire.Lineage;
 import dev.twinlane.wire.Order;
 import dev.twinlane.wire.StreamMessage;
 import java.util.List;
@@ -30,15 +31,30 @@ class OrdersOnlyVenueTest {
         Stream.of(symbols).map(Instrument::named).toList());
   }
 
+  private final FixSettings far =
+      withoutData("far", "far", "A@far", "CCC", "BBB@far")
+          .numbered(1)
+          .with(Rig.rules(FixVersion.FIX_4_2, 0, false, "broker"));
+  private final int twin = far.firstSymbol() + 1;
+
+  private Rig borrowing() {
+    return Rig.scripted(new Rig(1, OrderSettings.STANDARD, SessionRules.NONE, List.of(far), "A"));
+  }
+
+  @Test
+  void aRenameThatPartsASymbolFromItsLenderIsAGap() {
+    Rig rig = borrowing();
+    rig.world.runFor(4 * SECOND);
+    Instrument renamed = Instrument.named("BBB").with(Lineage.NONE.at(1)).renamed("NEW");
+    rig.command(new GatewayControl.Relist(1, renamed));
+    rig.world.runFor(500 * MS);
+
+    assertThat(rig.lane.feedNews).hasSize(2).last().isInstanceOf(StreamMessage.Gap.class);
+  }
+
   @Test
   void itsSymbolsGetTheTicksAndTheGapsOfTheSameTickersAtAnotherVenue() {
-    FixSettings far =
-        withoutData("far", "far", "A@far", "CCC", "BBB@far")
-            .numbered(1)
-            .with(Rig.rules(FixVersion.FIX_4_2, 0, false, "broker"));
-    Rig rig =
-        Rig.scripted(new Rig(1, OrderSettings.STANDARD, SessionRules.NONE, List.of(far), "A"));
-    int twin = far.firstSymbol() + 1;
+    Rig rig = borrowing();
     rig.lane.save(0, Order.Kind.NEW, 0, 100, rig.timeNs(), SECOND).symbol = twin;
     rig.world.runFor(4 * SECOND);
     assertThat(rig.others.get(0).agent().market.consumed.get(0).get(55)).isEqualTo("BBB");

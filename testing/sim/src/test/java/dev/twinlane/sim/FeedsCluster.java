@@ -23,6 +23,7 @@ import dev.twinlane.node.LaneHooks;
 import dev.twinlane.node.Nodes;
 import dev.twinlane.node.WorkerHooks;
 import dev.twinlane.node.WorkerLaneId;
+import dev.twinlane.node.admin.StatusMessage;
 import dev.twinlane.node.lane.feed.RecentFeed;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Instrument;
@@ -43,6 +44,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Two lanes at two FIX venues, whose ticks come from named feeds. Each feed has a strategy of its
@@ -105,6 +107,7 @@ final class FeedsCluster {
 
   private final Map<String, RecentFeed> recent = new HashMap<>();
   private final List<FakeEndpoint<AdminLine<GatewayControl>>> controls = new ArrayList<>();
+  private @Nullable Operator operator;
   private int day;
 
   /** The sites whose nodes start with the feeds in the opposite order. */
@@ -261,7 +264,7 @@ final class FeedsCluster {
                     IntStream.range(0, LANES)
                         .mapToObj(lane -> topology.logNodes().endpoint(site, lane)))
             .toList();
-    Operator operator = Operator.start(world, members);
+    operator = Operator.start(world, members);
     Deployment model = Setting.northTrades(1).plan().deployments().get(0);
     List<String> deployed = new ArrayList<>();
     for (int number = 0; number <= feeds.size(); number++) {
@@ -315,6 +318,23 @@ final class FeedsCluster {
         runMs(100);
       }
     }
+  }
+
+  List<StatusMessage.LaneStatus> statuses() {
+    Objects.requireNonNull(operator).refresh();
+    runMs(50);
+    return operator.statuses().values().stream().map(StatusMessage.LaneStatus.class::cast).toList();
+  }
+
+  /** Returns, by strategy, the feeds that a log node's status says it lacks. */
+  Map<String, List<String>> lostFeeds() {
+    Map<String, List<String>> lost = new TreeMap<>();
+    for (StatusMessage.LaneStatus lane : statuses()) {
+      lane.strategies().stream()
+          .filter(one -> one.emission().feedSilent())
+          .forEach(one -> lost.put(one.name(), one.emission().lostFeeds()));
+    }
+    return lost;
   }
 
   /** Returns a replica of the strategy that follows one feed. */

@@ -102,6 +102,20 @@ class OwnFeedTest {
   }
 
   @Test
+  void datagramsAreTakenAtOnceAfterALongSilence() {
+    FeedsCluster cluster = trading(TextVendor.Way.TWO_LINES);
+    TrueFeed feed = cluster.feeds.get(0);
+    feed.busy = false;
+    feed.heard = false;
+    // A handler that waited twice as long after each silence would now be in its longest wait.
+    cluster.runMs(19_500);
+    feed.busy = true;
+    feed.heard = true;
+    cluster.runMs(200);
+    assertThat(cluster.of(feed).lastTrade(feed)).isGreaterThan(feed.events.size() - 30);
+  }
+
+  @Test
   void twoLinesThatLoseAndReorderDatagramsGiveEveryTickAndEachDayBeginsWithAllQuotes() {
     FeedsCluster cluster = trading(TextVendor.Way.TWO_LINES);
     cluster.world.datagrams().disturb(0.005, 0.1, 5 * MILLISECOND_NS);

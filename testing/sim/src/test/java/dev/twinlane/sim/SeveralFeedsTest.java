@@ -8,9 +8,11 @@ import dev.twinlane.api.TickKind;
 import dev.twinlane.fakes.FakeNode;
 import dev.twinlane.io.Names;
 import dev.twinlane.io.Site;
+import dev.twinlane.node.admin.StatusMessage;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -43,9 +45,12 @@ class SeveralFeedsTest {
       assertThat(cluster.of(sound).lastTrade(sound)).isGreaterThan(sound.events.size() - 30);
       assertThat(cluster.ofAll().lastTrade(sound)).isGreaterThan(sound.events.size() - 30);
     }
+    assertThat(cluster.lostFeeds())
+        .isEqualTo(Map.of("all", List.of(silent.name), silent.name, List.of(silent.name)));
 
     silent.heard = true;
     cluster.runMs(1000);
+    assertThat(cluster.lostFeeds()).isEmpty();
     cluster.settleAndJudge();
     assertThat(cluster.feeds).extracting(feed -> cluster.of(feed).gaps).containsExactly(0, 1, 0);
     assertThat(cluster.ofAll().silences).isZero();
@@ -75,6 +80,16 @@ class SeveralFeedsTest {
     cluster.feeds.forEach(feed -> feed.heard = true);
     cluster.runMs(1000);
     cluster.settleAndJudge();
+  }
+
+  @Test
+  void soundFixDataKeepsBothSitesFitBesideADeadFeed() {
+    FeedsCluster cluster = new FeedsCluster(1, 1, List.of(FixDataVendor.KIND, TextVendor.Way.TCP));
+    cluster.open();
+    cluster.runMs(500);
+    cluster.feeds.get(1).heard = false;
+    cluster.runMs(2000);
+    assertThat(cluster.statuses()).hasSize(4).allMatch(StatusMessage.LaneStatus::hasInputs);
   }
 
   @Test

@@ -174,6 +174,9 @@ final class StrategyDiagnosis {
       return Wait.held(false, gateway.obstacle(status));
     } else if (!log.getValue().hasInputs()) {
       return Wait.held(flowing && !feedSilent, leader + ", does not hear the exchange");
+    } else if (feedSilent && !status.emission().lostFeeds().isEmpty()) {
+      String feeds = String.join(" and the feed ", status.emission().lostFeeds());
+      return Wait.held(false, "it has no prices from the feed " + feeds + ": silent or late");
     } else if (feedSilent) {
       return Wait.held(
           false, "the feed is silent or catching up; only cancels, hedges and closing orders pass");

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * Runs one connection's {@link FeedDecoder}. It gathers the pieces of a stream, puts numbered
@@ -29,6 +30,8 @@ final class Decoding implements FeedOutput {
 
   private static final long NONE = Long.MIN_VALUE;
 
+  private static final int AGAIN = -1;
+
   private record Early(byte[] datagram, long sinceNs) {}
 
   private final FeedDecoder decoder;
@@ -39,6 +42,11 @@ final class Decoding implements FeedOutput {
 
   /** By the first number in each that was early. */
   private final TreeMap<Long, Early> early = new TreeMap<>();
+
+  private final Int2ObjectHashMap<Recount> recounts = new Int2ObjectHashMap<>();
+
+  /** The line whose bytes are being decoded for the first time, or else {@link #AGAIN}. */
+  private int line;
 
   private long expected = NONE;
   private boolean inDatagram;
@@ -70,6 +78,7 @@ final class Decoding implements FeedOutput {
 
   void onBytes(DirectBuffer buffer, int offset, int length, long atNs) {
     nowNs = atNs;
+    line = 0;
     for (int taken = 0; taken < length; ) {
       int piece = Math.min(length - taken, bytes.remaining());
       if (piece == 0) {
@@ -83,7 +92,8 @@ final class Decoding implements FeedOutput {
     }
   }
 
-  void onDatagram(DirectBuffer buffer, int offset, int length, long atNs) {
+  void onDatagram(int fromLine, DirectBuffer buffer, int offset, int length, long atNs) {
+    line = fromLine;
     nowNs = atNs;
     buffer.getBytes(offset, bytes.clear(), length);
     decodeDatagram(atNs);
@@ -123,6 +133,7 @@ final class Decoding implements FeedOutput {
         loseUntil(first.getKey());
       }
       early.remove(first.getKey());
+      line = AGAIN;
       bytes.clear().put(first.getValue().datagram);
       decodeDatagram(first.getValue().sinceNs);
     }
@@ -131,6 +142,7 @@ final class Decoding implements FeedOutput {
   void poll(long atNs) {
     nowNs = atNs;
     decodeEarly();
+    line = 0;
     decoder.poll(this);
   }
 
@@ -156,6 +168,13 @@ final class Decoding implements FeedOutput {
   }
 
   private boolean isNext(long number) {
+    if (line != AGAIN
+        && recounts
+            .computeIfAbsent(line, any -> new Recount())
+            .reaches(number, expected - 1, nowNs)) {
+      recounts.clear();
+      loseUntil(expected);
+    }
     if (expected == NONE) {
       expected = number;
     } else if (number < expected) {

@@ -46,7 +46,7 @@ public final class FeedTrial {
   }
 
   public FeedTrial receiveDatagram(byte[] datagram) {
-    decoding.onDatagram(new UnsafeBuffer(datagram), 0, datagram.length, nowNs);
+    decoding.onDatagram(0, new UnsafeBuffer(datagram), 0, datagram.length, nowNs);
     return this;
   }
 

@@ -127,6 +127,11 @@ final class Hookup implements ByteStream.Handler {
     long limitNs = Math.max(running.hasHeard() ? 0 : DIAL_LIMIT_NS, quietNs(settings) * 2);
     if (nowNs - Math.max(sinceNs, running.heardNs) > limitNs) {
       fail("it has said nothing for " + limitNs / 1_000_000 + " ms");
+      if (!lines.isEmpty()) {
+        // Nothing logs on, and datagrams may come at any moment.
+        failures = 0;
+        start();
+      }
     } else if (running.hasHeard() && !wasHeard) {
       wasHeard = true;
       problem = "";
@@ -189,16 +194,16 @@ final class Hookup implements ByteStream.Handler {
     if (decoding == null) {
       fail("");
     } else {
-      read(decoding, false, buffer, offset, length);
+      read(decoding, null, buffer, offset, length);
     }
   }
 
   private void read(
-      Decoding running, boolean datagram, DirectBuffer buffer, int offset, int length) {
+      Decoding running, @Nullable Line line, DirectBuffer buffer, int offset, int length) {
     try {
       recorder.beginBatch();
-      if (datagram) {
-        running.onDatagram(buffer, offset, length, environment.nowNs());
+      if (line != null) {
+        running.onDatagram(lines.indexOf(line), buffer, offset, length, environment.nowNs());
       } else {
         running.onBytes(buffer, offset, length, environment.nowNs());
       }
@@ -301,7 +306,7 @@ final class Hookup implements ByteStream.Handler {
       packets++;
       heardNs = environment.nowNs();
       if (decoding != null) {
-        read(decoding, true, buffer, offset, length);
+        read(decoding, this, buffer, offset, length);
       }
     }
 

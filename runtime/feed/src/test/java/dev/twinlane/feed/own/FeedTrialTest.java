@@ -84,6 +84,20 @@ class FeedTrialTest {
   }
 
   @Test
+  void aNewCountThatSoonPassesTheOldIsAGapAndOldMessagesSentAgainAreNone() {
+    IntStream.rangeClosed(1, 5).forEach(this::receiveSlowly);
+    IntStream.of(2, 3, 6, 6, 7).forEach(this::receiveSlowly);
+    assertThat(trial.heard()).hasSize(7).doesNotContain("gap");
+
+    IntStream.rangeClosed(1, 8).forEach(this::receiveSlowly);
+    assertThat(trial.heard()).containsExactly("gap", "AAA trade 8 at 1");
+  }
+
+  private void receiveSlowly(int number) {
+    trial.receiveDatagram(bytes(number + " T AAA 1 " + number)).advance(Duration.ofMillis(60));
+  }
+
+  @Test
   void aSourceThatCountsAnewIsNotTakenForRepeatsForEver() {
     trial.receiveDatagram(bytes("900 T AAA 1 1")).receiveDatagram(bytes("1 T AAA 1 1"));
     trial.advance(Duration.ofMillis(1001));

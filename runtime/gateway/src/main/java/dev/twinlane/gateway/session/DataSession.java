@@ -14,6 +14,7 @@ import dev.twinlane.gateway.state.login.Outgoing;
 import dev.twinlane.wire.SymbolTable;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
@@ -77,6 +78,8 @@ final class DataSession implements MarketData.TickSink {
   private final Lateness lateness;
   private Iterator<FixWriter> requests = Collections.emptyIterator();
   private long listedRevision;
+  private long pairedRevision;
+  private Map<Integer, Integer> pairs;
   private long loggingOnNs;
   private long roundTripNs;
   private boolean behind;
@@ -85,6 +88,7 @@ final class DataSession implements MarketData.TickSink {
   private long nextIncoming = 1;
   private boolean ended;
   private long tellAtNs;
+  private long lastSentNs;
 
   /** The present message's SendingTime if that is in whole seconds, and else -1. */
   private long sentSecondNs = -1;
@@ -110,6 +114,8 @@ final class DataSession implements MarketData.TickSink {
     this.venue = venue;
     this.borrowers = borrowers;
     this.lateness = lateness;
+    pairedRevision = borrowers.revision();
+    pairs = borrowers.pairs(venue.firstSymbol());
     mapping = new FixMarketData(venue.tickers(), alarms);
     if (venue.session().fullBook()) {
       mapping.askForFullBooks();
@@ -138,6 +144,9 @@ final class DataSession implements MarketData.TickSink {
   void work(long nowNs) {
     if (borrowers.lender().revision() > listedRevision) {
       takeUpListings();
+    }
+    if (borrowers.revision() > pairedRevision) {
+      pairAnew();
     }
     for (int i = 0; i < REQUESTS_A_ROUND && requests.hasNext(); i++) {
       owner.send(requests.next(), nextOutgoing);
@@ -168,6 +177,17 @@ final class DataSession implements MarketData.TickSink {
     listedRevision = changes.revision();
   }
 
+  /** A symbol that has lost or gained its lender's ticks has no true quotes. */
+  private void pairAnew() {
+    Map<Integer, Integer> before = pairs;
+    pairedRevision = borrowers.revision();
+    pairs = borrowers.pairs(venue.firstSymbol());
+    if (!pairs.equals(before) && !behind && nextIncoming > LOGON_NUMBER) {
+      owner.onTicksMissed();
+      mapping.retell(lastSentNs, this);
+    }
+  }
+
   /** Takes each message, of which the first is the venue's Logon. */
   void onMessage(Fields message, long nowNs) {
     long number = message.count(Tags.MSG_SEQ_NUM);
@@ -187,6 +207,7 @@ final class DataSession implements MarketData.TickSink {
       quickestEchoNs = Long.MAX_VALUE;
     }
     long sentNs = believe(statedNs);
+    lastSentNs = sentNs;
     testAtNs = nowNs + QUIET_NS;
     keepPace(sentNs, nowNs);
     act(message, nowNs);

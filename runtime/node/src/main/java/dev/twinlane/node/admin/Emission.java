@@ -1,6 +1,8 @@
 package dev.twinlane.node.admin;
 
 import dev.twinlane.io.Since;
+import dev.twinlane.wire.NamedFeed;
+import java.util.List;
 
 /**
  * How a strategy's orders get to the exchange.
@@ -14,6 +16,8 @@ import dev.twinlane.io.Since;
  * @param expiring whether all its outcomes for over a second have been cancellations
  * @param venues those of its symbols, as bits, or 0 if they are unknown
  * @param afterHours whether the venue has lately accepted an order that it made since the close
+ * @param lostFeeds the named feeds of its symbols that the lane has given up, as of {@link
+ *     NamedFeed#TOLD_SINCE}. With any, {@code feedSilent} holds too
  */
 public record Emission(
     long delayNs,
@@ -23,7 +27,8 @@ public record Emission(
     boolean feedSilent,
     boolean expiring,
     int venues,
-    @Since(6) boolean afterHours) {
+    @Since(6) boolean afterHours,
+    @Since(9) List<String> lostFeeds) {
   public static final Emission NONE = new Emission(-1, "", false, "", false, false, 0);
 
   public Emission(
@@ -34,6 +39,6 @@ public record Emission(
       boolean feedSilent,
       boolean expiring,
       int venues) {
-    this(delayNs, obstacle, flowing, away, feedSilent, expiring, venues, false);
+    this(delayNs, obstacle, flowing, away, feedSilent, expiring, venues, false, List.of());
   }
 }

@@ -70,7 +70,7 @@ final class LaneReport {
             from == 0 ? new EmissionReport(state, health, nowNs).paths() : List.of(),
             all.subList(from, to).stream()
                 .filter(StrategyRecord::isListed)
-                .map(h -> strategy(h, state, traffic, present, flowAtNs, nowNs))
+                .map(h -> strategy(h, state, inputs, traffic, present, flowAtNs, nowNs))
                 .toList(),
             state.stakes.groupStops(),
             state.stakes.losses);
@@ -103,6 +103,7 @@ final class LaneReport {
   private static StatusMessage.StrategyStatus strategy(
       StrategyRecord strategy,
       LaneState state,
+      Inputs inputs,
       LeaseTraffic traffic,
       boolean present,
       long flowAtNs,
@@ -116,7 +117,8 @@ final class LaneReport {
     String suspension = state.suspension(strategy);
     Emission emission =
         present
-            ? new EmissionReport(state, health, nowNs).of(strategy, flowing)
+            ? new EmissionReport(state, health, nowNs)
+                .of(strategy, flowing, inputs.lostFeeds(state, deployment))
             : new Emission(-1, "the log node is catching up", flowing, "", false, false, 0);
     return new StatusMessage.StrategyStatus(
         deployment.strategy(),

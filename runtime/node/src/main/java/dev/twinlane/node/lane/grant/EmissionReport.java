@@ -9,6 +9,7 @@ import dev.twinlane.node.lane.state.GrantState;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.lane.state.StrategyRecord;
 import dev.twinlane.node.link.Renewal;
+import dev.twinlane.wire.NamedFeed;
 import dev.twinlane.wire.VenueSymbols;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +41,11 @@ public record EmissionReport(LaneState state, WorkerHealth health, long nowNs) {
   }
 
   public Emission of(StrategyRecord strategy, boolean flowing) {
+    return of(strategy, flowing, List.of());
+  }
+
+  /** {@code lostFeeds} are the named feeds of its symbols that the lane has given up. */
+  public Emission of(StrategyRecord strategy, boolean flowing, List<String> lostFeeds) {
     GrantState right = strategy.right;
     WorkerHealth.Vitals emitter = health.at(right.site(), strategy.worker());
     boolean measured =
@@ -53,10 +59,11 @@ public record EmissionReport(LaneState state, WorkerHealth health, long nowNs) {
                 || strategy.current().retired()
             ? ""
             : whyAway(strategy),
-        state.feedSilentSinceNs != 0,
+        state.feedSilentSinceNs != 0 || !lostFeeds.isEmpty(),
         strategy.expiries.goOn(state.timeNs),
         VenueSymbols.venuesOf(strategy.deployment.symbols()),
-        state.tradesAfterHours(strategy));
+        state.tradesAfterHours(strategy),
+        state.version() >= NamedFeed.TOLD_SINCE ? lostFeeds : List.of());
   }
 
   private String obstacle(StrategyRecord strategy) {

@@ -4,6 +4,7 @@ import dev.twinlane.io.Agent;
 import dev.twinlane.node.lane.feed.LaneShare;
 import dev.twinlane.node.lane.state.LaneState;
 import dev.twinlane.node.venue.Source;
+import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.FeedSilence;
 import dev.twinlane.wire.Input;
 import dev.twinlane.wire.NamedFeed;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 
 /** A lane's source of each {@link Input}, and its part of the node's feed. */
 public final class Inputs implements Agent {
@@ -73,6 +75,20 @@ public final class Inputs implements Agent {
       lacksAll |= namedInUse && named.get(i).feed.kind() != NamedFeed.Kind.FIX;
     }
     return !lacksAll;
+  }
+
+  /**
+   * Returns the feeds of a strategy's symbols that the log has given up. FIX data is left out,
+   * since the status of its logins tells that.
+   */
+  public List<String> lostFeeds(LaneState state, Deployment strategy) {
+    return IntStream.range(0, Math.min(named.size(), state.feeds.count()))
+        .filter(i -> state.feeds.next(i + 1) < 0)
+        .mapToObj(i -> named.get(i).feed)
+        .filter(feed -> feed.kind() != NamedFeed.Kind.FIX)
+        .filter(feed -> IntStream.of(strategy.subscribed()).anyMatch(feed.symbols()::has))
+        .map(NamedFeed::name)
+        .toList();
   }
 
   long feedUnheardNs(long nowNs) {
