@@ -6,7 +6,9 @@
 
 **Cause.** To leave out repeats, the handler dropped trades that were dated before the loss. That compared the source's times of trades with another clock.
 
-**Fix.** `RepeatedTrades` compares a trade only with the last of its own symbol, and only until the source has come 1 s past its return. A trade that it leaves out may have been new, so a gap follows, and the quotes again.
+**Fix.** `RepeatedTrades` compares a trade only with the last of its own symbol. A trade that it leaves out may have been new, so a gap follows, and the quotes again.
+
+A first version doubted trades for only 1 s, and knew nothing after a change of site. A model that tried to break it heard a snapshot's last trade twice in both cases. A symbol is now in doubt until its first new trade, and a firm's handler that takes over leaves out trades from before then.
 
 **Options.** Dropping nothing would repeat the last trades that some snapshots hold. Matching whole trades against recent ones cannot know those that a handler never had.
 

@@ -2,32 +2,42 @@ package dev.twinlane.feed;
 
 /**
  * Finds the trades that a source may be repeating after a loss. It compares the source's own times
- * of one symbol's trades with each other, and with no clock, from which they may be hours apart.
+ * of one symbol's trades with each other, since they may be hours apart from any clock. A symbol is
+ * in doubt until it has had a new trade.
  */
 final class RepeatedTrades {
-  /** A source has repeated all that it will once it has come so far past its return. */
+  /** For so long after its return, a source may give several old trades of a symbol. */
   private static final long REPEATS_NS = 1_000_000_000;
 
-  /** By symbol, the time of its latest trade. */
+  /** By symbol, the time of its latest trade, and a hash of that one's price and size. */
   private final long[] latestNs;
 
-  /** By symbol, the number of the loss since which it has had a new trade. */
-  private final int[] freshSince;
+  private final int[] terms;
 
+  /** By symbol, the number of the last loss since which one was taken, and one was left out. */
+  private final int[] takenSince;
+
+  private final int[] leftSince;
   private int loss;
-  private long doubtedUntilNs;
+  private long repeatsUntilNs;
   private long oldBeforeNs;
 
   RepeatedTrades(int symbols) {
     latestNs = new long[symbols];
-    freshSince = new int[symbols];
+    terms = new int[symbols];
+    takenSince = new int[symbols];
+    leftSince = new int[symbols];
   }
 
-  /** Notes that the source is heard again after a loss. Any trade before {@code oldNs} is old. */
-  void onReturn(long presentNs, long oldNs) {
+  /** Notes that trades from before a time are history, which lanes may have had from elsewhere. */
+  void beginAt(long timeNs) {
+    oldBeforeNs = Math.max(oldBeforeNs, timeNs);
+  }
+
+  /** Notes that the source is heard again after a loss. */
+  void onReturn(long presentNs) {
     loss++;
-    oldBeforeNs = oldNs;
-    doubtedUntilNs = presentNs + REPEATS_NS;
+    repeatsUntilNs = presentNs + REPEATS_NS;
   }
 
   /**
@@ -35,14 +45,26 @@ final class RepeatedTrades {
    *
    * @param reachedNs the latest time that the source has told in any message
    */
-  boolean take(int symbol, long timeNs, long reachedNs) {
-    if (freshSince[symbol] != loss
-        && reachedNs < doubtedUntilNs
-        && (timeNs <= latestNs[symbol] || timeNs < oldBeforeNs)) {
-      return false;
+  boolean take(int symbol, long timeNs, long price, long size, long reachedNs) {
+    int hash = Long.hashCode(31 * price + size);
+    boolean old = takenSince[symbol] != loss && mayBeOld(symbol, timeNs, hash, reachedNs);
+    (old ? leftSince : takenSince)[symbol] = loss;
+    if (timeNs >= latestNs[symbol]) {
+      latestNs[symbol] = timeNs;
+      terms[symbol] = hash;
     }
-    freshSince[symbol] = loss;
-    latestNs[symbol] = Math.max(latestNs[symbol], timeNs);
-    return true;
+    return !old;
+  }
+
+  /** Later on, times that lag, stand still or once lay in the future must not hold trades back. */
+  private boolean mayBeOld(int symbol, long timeNs, int hash, long reachedNs) {
+    if (reachedNs < repeatsUntilNs) {
+      return timeNs <= latestNs[symbol] || timeNs < oldBeforeNs;
+    } else if (timeNs == latestNs[symbol]) {
+      return hash == terms[symbol];
+    } else if (timeNs < latestNs[symbol]) {
+      return latestNs[symbol] <= reachedNs;
+    }
+    return timeNs < oldBeforeNs && leftSince[symbol] != loss;
   }
 }

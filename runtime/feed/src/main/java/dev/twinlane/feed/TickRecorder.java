@@ -137,12 +137,19 @@ public final class TickRecorder implements TickPort {
   /** After a loss, a trade that the source may be repeating is left out, and a gap says so. */
   @Override
   public void add(long timeNs, TickKind kind, int symbol, long price, long size) {
+    if (kind != TickKind.TRADE
+        && size > 0
+        && timeNs < openNs()
+        && server.isSplitSince(symbol, timeNs)) {
+      add(timeNs, kind, symbol, 0, 0);
+      return;
+    }
     onHeard(timeNs);
     long firstWord = Ticks.firstWord(kind, symbol, price);
     if (kind != TickKind.TRADE) {
       lastChangeNs = quotes.isChangedBy(firstWord, size) ? latestNs : lastChangeNs;
       quotes.take(latestNs, firstWord, size);
-    } else if (trades.take(symbol, timeNs, latestNs)) {
+    } else if (trades.take(symbol, timeNs, price, size, latestNs)) {
       lastTradeNs = latestNs;
     } else {
       owesGap |= tape.next() != lostAt;
@@ -190,11 +197,17 @@ public final class TickRecorder implements TickPort {
   /** Notes that the source is heard again. If a day has opened meanwhile, that lacks ticks too. */
   private void endLoss() {
     inLoss = false;
-    trades.onReturn(presentNs, lastsTheNight ? openNs() : 0);
+    trades.onReturn(presentNs);
+    trades.beginAt(lastsTheNight ? openNs() : 0);
     if (lastsTheNight && lostUntilNs < openNs()) {
       advanceTo(openNs());
       tellLoss();
     }
+  }
+
+  /** Notes that another handler may have given the trades until now. */
+  public void onTakeover() {
+    trades.beginAt(presentNs);
   }
 
   public void forgetQuotes() {

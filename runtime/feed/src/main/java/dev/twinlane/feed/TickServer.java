@@ -367,17 +367,28 @@ final class TickServer extends StreamService {
    * they have changed since the close. Any other source may quote the old shares until the open.
    */
   private Quotes inTodaysShares(Quotes quotes) {
+    splitTimesNs().forEach(quotes::emptyBefore);
+    return quotes;
+  }
+
+  boolean isSplitSince(int symbol, long timeNs) {
+    return timeNs < splitTimesNs().getOrDefault(symbol, Long.MIN_VALUE);
+  }
+
+  /** Returns, by the handler's number for a symbol, from when its quotes are in today's shares. */
+  private Map<Integer, Long> splitTimesNs() {
+    Map<Integer, Long> timesNs = new HashMap<>();
     for (StreamMessage.Hours day : days.all()) {
       long splitNs = outlet.hasBooks() ? days.closeBefore(day.day()) : day.openNs();
       day.splits()
           .forEach(
               (symbol, split) -> {
                 if (split.changesShares() && outlet.own(symbol) >= 0) {
-                  quotes.emptyBefore(outlet.own(symbol), splitNs);
+                  timesNs.put(outlet.own(symbol), splitNs);
                 }
               });
     }
-    return quotes;
+    return timesNs;
   }
 
   private long sendOpeningQuotes(Link link, long sequence, StreamMessage.Hours day) {

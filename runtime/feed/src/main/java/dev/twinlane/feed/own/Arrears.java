@@ -5,15 +5,16 @@ final class Arrears {
   /** Two sites that date their ticks on arrival differ by less. */
   private static final long CLOCKS_APART_NS = 100_000_000;
 
-  /** No source gathers its quotes for longer, and no wait is usual that comes more seldom. */
+  /** No source gathers its quotes for longer. */
   private static final long LONGEST_RHYTHM_NS = 2_500_000_000L;
+
+  private static final long REMEMBERED_NS = 600_000_000_000L;
 
   private long awaitedNs;
   private long sinceNs;
   private boolean waits;
-  private long lastWaitNs;
   private long usualNs;
-  private long caughtUpNs;
+  private long usualUntilNs;
 
   /**
    * Returns for how long it has waited.
@@ -23,14 +24,12 @@ final class Arrears {
    */
   long look(long ownNs, long twinsNs, long nowNs) {
     if (twinsNs == 0 || ownNs >= awaitedNs) {
-      if (waits) {
-        long waitNs = nowNs - sinceNs < LONGEST_RHYTHM_NS ? nowNs - sinceNs : 0;
-        usualNs = Math.min(waitNs, lastWaitNs);
-        lastWaitNs = waitNs;
-        caughtUpNs = nowNs;
-      } else if (nowNs - caughtUpNs > LONGEST_RHYTHM_NS) {
-        usualNs = 0;
-        lastWaitNs = 0;
+      usualNs = nowNs < usualUntilNs ? usualNs : 0;
+      // In a stall, the twin would have read on meanwhile.
+      boolean inTurns = twinsNs != 0 && twinsNs - awaitedNs < 2 * CLOCKS_APART_NS;
+      if (waits && inTurns && nowNs - sinceNs < LONGEST_RHYTHM_NS) {
+        usualNs = Math.max(usualNs, nowNs - sinceNs);
+        usualUntilNs = nowNs + REMEMBERED_NS;
       }
       awaitedNs = twinsNs - CLOCKS_APART_NS;
       sinceNs = nowNs;
@@ -39,7 +38,7 @@ final class Arrears {
     return nowNs - sinceNs;
   }
 
-  /** Returns how long it has had to wait time after time, or 0. */
+  /** Returns how long after the twin its source has lately served it, or 0. */
   long usualNs() {
     return usualNs;
   }

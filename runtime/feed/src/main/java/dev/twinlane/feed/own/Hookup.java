@@ -166,6 +166,9 @@ final class Hookup implements ByteStream.Handler {
         recorder.onLoss();
       }
       recorder.beginBatch();
+      if (settings.oneConnection() || earlierTicks == 0) {
+        recorder.onTakeover();
+      }
       decoding = new Decoding(decoders.get(), tickers, recorder, this::send);
       decoding.start(sinceNs);
     } catch (Exception | Error e) {

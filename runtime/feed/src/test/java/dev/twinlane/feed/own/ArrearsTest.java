@@ -6,28 +6,29 @@ import org.junit.jupiter.api.Test;
 
 class ArrearsTest {
   private static final long MS = 1_000_000;
+  private static final long START_NS = 100_000 * MS;
+  private static final long END_NS = START_NS + 500 * MS;
 
   private final Arrears arrears = new Arrears();
-  private long nowNs = 100_000 * MS;
+
+  ArrearsTest() {
+    arrears.look(START_NS - 500 * MS, START_NS, START_NS);
+  }
 
   @Test
-  void aWaitIsUsualOnlyWhileItRecurs() {
-    waitFor(500);
-    assertThat(arrears.usualNs()).isZero();
-    waitFor(500);
+  void aWaitForASourceThatServesTheSitesInTurnsIsUsualForMinutes() {
+    assertThat(arrears.look(START_NS - 500 * MS, START_NS, END_NS)).isEqualTo(500 * MS);
+    assertThat(arrears.look(END_NS, START_NS, END_NS)).isZero();
+    arrears.look(END_NS, START_NS, END_NS + 60_000 * MS);
     assertThat(arrears.usualNs()).isEqualTo(500 * MS);
 
-    nowNs += 3000 * MS;
-    arrears.look(nowNs, nowNs, nowNs);
+    arrears.look(END_NS, START_NS, END_NS + 601_000 * MS);
     assertThat(arrears.usualNs()).isZero();
   }
 
-  private void waitFor(long ms) {
-    long newsNs = nowNs += ms * MS;
-    long ownNs = newsNs - ms * MS;
-    arrears.look(ownNs, newsNs, nowNs);
-    nowNs += ms * MS;
-    assertThat(arrears.look(ownNs, newsNs, nowNs)).isEqualTo(ms * MS);
-    assertThat(arrears.look(nowNs, newsNs, nowNs)).isZero();
+  @Test
+  void aStallInWhichTheTwinReadsOnIsNotUsual() {
+    arrears.look(END_NS, END_NS, END_NS);
+    assertThat(arrears.usualNs()).isZero();
   }
 }
