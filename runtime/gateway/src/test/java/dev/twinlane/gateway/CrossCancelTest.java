@@ -131,15 +131,16 @@ class CrossCancelTest {
     assertThat(rig.status(Site.NORTH).restingOrders()).isZero();
   }
 
-  @Test
-  void eachIdThatTheOrderMayHaveIsTriedUntilItHasEnded() {
+  @ParameterizedTest
+  @ValueSource(strings = {"37=NONE|39=8|102=1|", "39=4|102=0|"})
+  void eachIdThatTheOrderMayHaveIsTriedUntilItHasEnded(String refusal) {
     rig.session("A").refusal = "down";
     String order = changeAsSouthIsLost(Order.Kind.REPLACE);
     halt();
     for (int tries = 1; tries <= 4; tries++) {
       int count = tries;
       rig.await(() -> rig.session("B").heard("F").size() == count);
-      rig.send("B", "9", "11=" + lastCrossCancel() + "|37=NONE|39=8|102=1|");
+      rig.send("B", "9", "11=" + lastCrossCancel() + "|" + refusal);
     }
     assertThat(rig.session("B").heard("F"))
         .extracting(one -> one.get(41).equals(order))

@@ -37,11 +37,14 @@ final class LogonBudget {
 
   /**
    * Counts an order login's last Logon, even if its connection ended between two polls. One that
-   * opened before this site started counts from then.
+   * lies far back counts from then. A Logon is written a little after its claim.
    */
   void watch(Login login, long logTimeNs, long nowNs) {
-    long ageNs = login.holding().isOpen() ? Math.max(0, logTimeNs - login.openedNs()) : 0;
-    count(login.lastConnection(), nowNs - ageNs);
+    long ageNs =
+        login.holding().isOpen()
+            ? logTimeNs - login.openedNs()
+            : logTimeNs - login.claimedNs().orElse(logTimeNs) - Connection.STEP_LIMIT_NS;
+    count(login.lastConnection(), nowNs - Math.max(0, ageNs));
   }
 
   private void count(long claimed, long atNs) {

@@ -11,6 +11,7 @@ import dev.twinlane.io.Since;
 import dev.twinlane.io.Site;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -104,6 +105,9 @@ public final class Login {
 
   /** Its last connection that this member has applied. No summary has it, and no rule uses it. */
   private long lastConnection;
+
+  /** When that was claimed, or 0 if a summary has brought it. */
+  private long claimedNs;
 
   /** What an operator last gave as its next outgoing number, or 0. */
   private long givenOutgoing;
@@ -324,6 +328,10 @@ public final class Login {
     return lastConnection;
   }
 
+  public OptionalLong claimedNs() {
+    return claimedNs == 0 ? OptionalLong.empty() : OptionalLong.of(claimedNs);
+  }
+
   public long openedNs() {
     return openedNs;
   }
@@ -374,6 +382,7 @@ public final class Login {
   void connect(Site site, long connection, long timeNs, boolean resetFlag) {
     holding = holding.claimed(name(), site, connection);
     lastConnection = connection;
+    claimedNs = timeNs;
     pulseDueNs = 0;
     consumedSinceConnect = 0;
     if (hole == NONE) {

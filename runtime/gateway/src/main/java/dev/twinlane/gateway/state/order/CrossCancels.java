@@ -29,6 +29,7 @@ public final class CrossCancels {
   private static final int STRATEGYS_ID_LENGTH = 20;
   private static final long RETRY_NS = 500_000_000L;
   private static final int MOST_TRIES = 8;
+  private static final int REPEATS_AT_ONCE = 16;
 
   /** After a round of tries has failed, the next begins so much later. */
   private static final long PAUSE_NS = 8_000_000_000L;
@@ -78,11 +79,22 @@ public final class CrossCancels {
     }
   }
 
+  /** A repeat yields to first tries, and to what the surviving login has to send for itself. */
+  private boolean hasRoomForRepeats(@Nullable Login carrier) {
+    return !isChained()
+        || (carrier != null && carrier.ownRequestsDue.isEmpty() && carrier.throttle.isHalfFree());
+  }
+
   private void endPauses(Login login) {
+    Detour detour = login.detour;
+    if (detour.inUse && !hasRoomForRepeats(carrierFor(login))) {
+      return;
+    }
     LiveOrder order;
-    while ((order = book.agenda.due(Agenda.Task.CROSS_AGAIN, login, state.timeNs())) != null) {
+    while ((order = book.agenda.due(Agenda.Task.CROSS_AGAIN, login, state.timeNs())) != null
+        && detour.due.size() + detour.underWay.size() < REPEATS_AT_ONCE) {
       book.agenda.remove(Agenda.Task.CROSS_AGAIN, order);
-      login.detour.done.remove(order.ids.get(0));
+      detour.done.remove(order.ids.get(0));
       note(order);
     }
   }
@@ -130,6 +142,7 @@ public final class CrossCancels {
           detour.underWay.isEmpty() ? null : detour.underWay.values().iterator().next();
       if (oldest != null
           && state.timeNs() - oldest.sentNs() > RETRY_NS
+          && hasRoomForRepeats(carrier)
           && !carrier.hearing.isStalled(state.timeNs())) {
         detour.underWay.remove(oldest.order());
         cancel(oldest.order(), oldest.tries(), carrier);
@@ -193,7 +206,10 @@ public final class CrossCancels {
     }
     Detour.Attempt attempt = order.login.detour.underWay.get(order.ids.get(0));
     if (attempt != null && (confirms || news.kind() == Execution.Kind.NOTHING_TO_CHANGE)) {
-      onOutcome(order, attempt, !confirms && news.facts().status() != Execution.Status.ENDED);
+      // Some venues call an ID cancelled once a replace has taken its place.
+      boolean ended =
+          news.facts().status() == Execution.Status.ENDED && order.possibleIds().size() == 1;
+      onOutcome(order, attempt, !confirms && !ended);
     }
     return endsIt;
   }
