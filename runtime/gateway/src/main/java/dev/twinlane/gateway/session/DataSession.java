@@ -138,6 +138,9 @@ final class DataSession implements MarketData.TickSink {
   /** Gives the ticks that have waited too long for a snapshot. */
   void releaseTicks(long nowNs) {
     mapping.onTime(nowNs, SNAPSHOT_WAIT_NS + roundTripNs, hearer());
+    if (mapping.takeMissedTicks()) {
+      tellGapAndQuotes();
+    }
   }
 
   /** Sends the requests that are due, and gives up a venue that does not answer. */
@@ -182,7 +185,14 @@ final class DataSession implements MarketData.TickSink {
     Map<Integer, Integer> before = pairs;
     pairedRevision = borrowers.revision();
     pairs = borrowers.pairs(venue.firstSymbol());
-    if (!pairs.equals(before) && !behind && nextIncoming > LOGON_NUMBER) {
+    if (!pairs.equals(before)) {
+      tellGapAndQuotes();
+    }
+  }
+
+  /** A session that is behind has told its gap, and tells the quotes once it has caught up. */
+  private void tellGapAndQuotes() {
+    if (!behind && nextIncoming > LOGON_NUMBER) {
       owner.onTicksMissed();
       mapping.retell(lastSentNs, this);
     }
