@@ -6,6 +6,8 @@
 
 **Fix.** Fills now keep their accounts. If they explain the whole position, a split closes each account's fraction (`Rule.SPLITS_ROUND_BY_ACCOUNT`), and a correction in the same night reopens them.
 
-**Left.** A position that fills do not explain is rounded as a sum. `set-positions --split` still has its ratio only as two rounded sums.
+`set-positions --split` has its ratio only as two sums. 101 shares that became 152 made an account's 1,010 into 1,520, where the broker had 1,515. An account that is larger than the sum is now scaled only by a plain ratio, of at most 20 old shares. Otherwise `flatten` asks for the accounts.
 
-**Test.** `FirmsDaysTest.anUnevenSplitRoundsEachAccountAlsoIfItIsACorrection`.
+**Left.** A position that fills do not explain is rounded as a sum. A rounded sum of a few shares can still look like a plain ratio.
+
+**Tests.** `FirmsDaysTest.anUnevenSplitRoundsEachAccountAlsoIfItIsACorrection` and `roundedSumsOfALateSplitScaleNoLargerAccount`.

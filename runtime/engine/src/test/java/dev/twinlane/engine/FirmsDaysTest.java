@@ -155,6 +155,27 @@ class FirmsDaysTest {
   }
 
   @Test
+  void roundedSumsOfALateSplitScaleNoLargerAccount() {
+    trade(0, 1010);
+    trade(1, -909);
+    session(false);
+    broker.replaceAll((account, shares) -> shares * 3 / 2);
+    price = price * 2 / 3 / 100 * 100;
+    rig.change(
+        Action.SPLIT_POSITIONS,
+        draft -> draft.carry(List.of(new Deployment.Carried(ID, sum(), price))));
+    day++;
+    session(true);
+    rig.priceSecond(price);
+
+    flatten(List.of());
+    assertThat(fate()).isEqualTo(Fate.ACCOUNT_UNKNOWN);
+    flatten(List.of(new ManualEntry.Held(0, ID, 1, -1363)));
+    assertThat(fate()).isEqualTo(Fate.FLAT);
+    assertThat(broker).isEmpty();
+  }
+
+  @Test
   void aStrategyStaysInItsLaneBetweenItsAuctionAndTheOpen() {
     session(false);
     fill(accept(order(0, 50, Ticket::atOpen)));

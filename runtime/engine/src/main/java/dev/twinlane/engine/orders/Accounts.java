@@ -34,6 +34,9 @@ public final class Accounts {
   private static final int PER_WORD = Long.SIZE / PROFILE_BITS;
   private static final int CLOSER_WORDS = VenueSymbols.MAX_VENUES * PROFILES / PER_WORD + 1;
 
+  /** Two sums whose ratio needs more old shares than this are taken for rounded ones. */
+  private static final int MOST_OLD_SHARES = 20;
+
   /** Shares that one order may close, under a profile. */
   record Lot(int profile, long shares) {}
 
@@ -328,11 +331,15 @@ public final class Accounts {
       return;
     }
     double factor = (double) sumAfter / (double) sumBefore;
+    boolean rounded =
+        ledger.fields.follows(Rule.SPLITS_ROUND_BY_ACCOUNT)
+            && IntStream.rangeClosed(1, MOST_OLD_SHARES)
+                .noneMatch(oldShares -> ShareSplits.isWhole(oldShares * factor));
     if (startOfDay(symbol).values().stream()
         .anyMatch(
             shares ->
                 Math.abs(shares) > Math.abs(sumBefore)
-                    && !ShareSplits.isWhole((double) shares * factor))) {
+                    && (rounded || !ShareSplits.isWhole((double) shares * factor)))) {
       forgetStartOfDay(symbol);
     } else {
       split(symbol, factor, false);
