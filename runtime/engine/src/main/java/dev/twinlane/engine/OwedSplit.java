@@ -30,8 +30,16 @@ record OwedSplit(int symbol, long newShares, long oldShares, Lineage.Split corre
   }
 
   void book(Runner runner, Ledger ledger) {
-    ledger.splits.split(
-        symbol, newShares, oldShares, corrected, runner.position(), runner.timeNs());
+    Runnable split =
+        () ->
+            ledger.splits.split(
+                symbol, newShares, oldShares, corrected, runner.position(), runner.timeNs());
+    if (ledger.positions.early.has(symbol)) {
+      // The opening auction has traded in the new shares.
+      ledger.positions.withoutTodaysFills(symbol, split);
+    } else {
+      split.run();
+    }
   }
 
   void tell(Strategy code, Context context) {

@@ -142,7 +142,7 @@ public final class Positions {
    * Has something act only on the position with which the day began. Today's fills then meet what
    * it leaves, as one trade.
    */
-  void withoutTodaysFills(int symbol, Runnable change) {
+  public void withoutTodaysFills(int symbol, Runnable change) {
     long shares = today(symbol).held;
     long cost = basis.cost;
     replace(symbol, startShares(symbol), startCost(symbol), basis.realized);

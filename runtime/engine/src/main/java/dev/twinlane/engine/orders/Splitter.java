@@ -89,22 +89,6 @@ public final class Splitter {
       Lineage.Split corrected,
       long position,
       long timeNs) {
-    Runnable split = () -> splitHeld(symbol, newShares, oldShares, corrected, position, timeNs);
-    if (ledger.positions.early.has(symbol)) {
-      // The opening auction has traded in the new shares.
-      ledger.positions.withoutTodaysFills(symbol, split);
-    } else {
-      split.run();
-    }
-  }
-
-  private void splitHeld(
-      int symbol,
-      long newShares,
-      long oldShares,
-      Lineage.Split corrected,
-      long position,
-      long timeNs) {
     boolean corrects = !corrected.equals(Lineage.Split.NONE);
     Positions books = ledger.positions;
     if (ledger.fields.get(ReplicaFields.Field.MARKET_OPEN) != 0
