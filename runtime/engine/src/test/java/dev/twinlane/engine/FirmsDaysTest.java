@@ -7,6 +7,7 @@ import dev.twinlane.api.Side;
 import dev.twinlane.api.Ticket;
 import dev.twinlane.engine.orders.Valuation;
 import dev.twinlane.engine.orders.Verdict.Fate;
+import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.wire.AccountCode;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.Entry;
@@ -32,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Plays one replica against a broker that keeps named accounts. Opening auctions match before the
@@ -217,6 +219,20 @@ class FirmsDaysTest {
     flatten(List.of());
     assertThat(fate()).isEqualTo(Fate.FLAT);
     assertThat(broker).isEmpty();
+  }
+
+  /** The desk cannot tell how such a dialect writes an account, so its flatten names none. */
+  @Test
+  @ExpectedToFail(
+      value = "DK2: under a firm's own dialect, only a fill shows a change of account",
+      withExceptions = KnownBug.class)
+  void aFlattenUnderAnOwnDialectSendsNothingToANewAccount() {
+    trade(0, 100);
+    settings[0] = "PAIRS";
+
+    var request = new ManualEntry.Request(Rig.STRATEGY, "kim", "why", rig.replica.timeNs(), 1, 0);
+    log(new ManualEntry.Flatten(request, 30, 500));
+    KnownBug.costs("shares sold", rig.outbox().stream().mapToLong(one -> one.quantity).sum(), 100);
   }
 
   @Test
