@@ -12,6 +12,8 @@ That is still a presumption, since a line can grow late in steps. So the handler
 
 **Options.** Believing only messages would end each day of a quiet feed with a wait of 3 s and a false gap. A fixed allowance would slow a feed with frequent heartbeats for nothing.
 
+**Left.** In that last case the gap comes after the close, and not before it. `aLineThatHasCreptLateGivesItsLastTradeOrAGapBeforeTheClose` is marked as expected to fail.
+
 **Cost.** In a feed with nothing but a heartbeat each second, a close and the opening quotes come up to 1 s later than they did.
 
 **Tests.** In `SessionsTest`: `aLateHeartbeatAheadOfTheLastTradeProvesNoClose`, `aLateHeartbeatAheadOfTheNightsLastMessageProvesNoOpen`, `aMessageThatRefutesTheOpeningQuotesBringsAGapAndTheTrueOnes` and `aTradeThatComesAfterItsDayWasClosedIsToldAsAGapAtTheNextOpen`.

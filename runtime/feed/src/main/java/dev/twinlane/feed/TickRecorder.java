@@ -137,7 +137,8 @@ public final class TickRecorder implements TickPort {
   /** After a loss, a trade that the source may be repeating is left out, and a gap says so. */
   @Override
   public void add(long timeNs, TickKind kind, int symbol, long price, long size) {
-    if (kind != TickKind.TRADE
+    if (lastsTheNight
+        && kind != TickKind.TRADE
         && size > 0
         && timeNs < openNs()
         && server.isSplitSince(symbol, timeNs)) {

@@ -1,5 +1,7 @@
 package dev.twinlane.feed;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import dev.twinlane.fakes.KnownBug;
 import static dev.twinlane.io.Site.NORTH;
 import static dev.twinlane.io.Site.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -158,8 +160,8 @@ class SessionsTest {
     assertThat(rig.lane(NORTH).bidSizes(0)).endsWith(5L, 9L);
   }
 
-  @Test
-  void aTradeThatComesAfterItsDayWasClosedIsToldAsAGapAtTheNextOpen() {
+  /** Heartbeats come at their usual pace, so nothing shows that the line has grown late. */
+  private void tradeBeforeACloseOnALineThatHasCreptLate() {
     rig.run(1000);
     rig.close();
     rig.timeErrorNs = -500 * Rig.MS;
@@ -167,6 +169,26 @@ class SessionsTest {
     trade(1, 10);
     rig.timeErrorNs = 0;
     rig.run(1000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "MD6: heartbeats on a line that creeps late still pass for proof of a close",
+      withExceptions = KnownBug.class)
+  void aLineThatHasCreptLateGivesItsLastTradeOrAGapBeforeTheClose() {
+    tradeBeforeACloseOnALineThatHasCreptLate();
+
+    Lane lane = rig.lane(NORTH);
+    boolean told =
+        lane.events.contains("gap")
+            || lane.ticks.values().stream()
+                .anyMatch(tick -> tick.kind() == TickKind.TRADE && tick.price() == 100);
+    KnownBug.costs("trades missed with no gap before the close", told ? 0 : 1, 1);
+  }
+
+  @Test
+  void aTradeThatComesAfterItsDayWasClosedIsToldAsAGapAtTheNextOpen() {
+    tradeBeforeACloseOnALineThatHasCreptLate();
     rig.open();
     trade(10, 100);
 

@@ -73,10 +73,7 @@ class TickRecorderTest {
 
   @Test
   void noQuoteFromBeforeASplitIsRestatedAtAnOpenOrARejoin() {
-    lastsTheNight = true;
-    world.node("north.log").crash();
-    world.node("north.log").restart();
-    pass(200);
+    restartAsAFirmsFeed();
     handler.call(own -> own.add(TickKind.BID, 0, 7, 0));
     handler.call(own -> own.add(TickKind.BID, 1, 8, 0));
     pass(100);
@@ -150,6 +147,7 @@ class TickRecorderTest {
 
   @Test
   void aQuoteThatComesUnderATimeBeforeASplitIsEmpty() {
+    restartAsAFirmsFeed();
     open(Map.of());
     close();
     open(Map.of(5, new Lineage.Split(1, 4, 1)));
@@ -158,8 +156,15 @@ class TickRecorderTest {
     handler.call(own -> own.add(TickKind.BID, 1, 9, 0));
     pass(100);
 
-    assertThat(lane.agent().bidSizes(3)).containsExactly(7L);
-    assertThat(lane.agent().bidSizes(5)).containsExactly(0L, 9L);
+    assertThat(lane.agent().bidSizes(3)).endsWith(0L, 7L);
+    assertThat(lane.agent().bidSizes(5)).endsWith(0L, 9L).doesNotContain(8L);
+  }
+
+  private void restartAsAFirmsFeed() {
+    lastsTheNight = true;
+    world.node("north.log").crash();
+    world.node("north.log").restart();
+    pass(200);
   }
 
   private List<Long> tradeSizes() {
