@@ -8,7 +8,7 @@
 
 **Fix.** `RepeatedTrades` compares a trade only with the last of its own symbol. A trade that it leaves out may have been new, so a gap follows, and the quotes again.
 
-A first version doubted trades for only 1 s, and knew nothing after a change of site. A model that tried to break it heard a snapshot's last trade twice in both cases. A symbol is now in doubt until its first new trade, and a firm's handler that takes over leaves out trades from before then.
+A first version doubted trades for only 1 s, and knew nothing after a change of site. A model that tried to break it heard a snapshot's last trade twice in both cases. A second doubted a symbol until its first new trade, which one trade dated by another clock could put off for hours. Now a symbol's trades are left out for 1 s from the first that is, however late that comes. A firm's handler that takes over also doubts those from before then.
 
 **Options.** Dropping nothing would repeat the last trades that some snapshots hold. Matching whole trades against recent ones cannot know those that a handler never had.
 

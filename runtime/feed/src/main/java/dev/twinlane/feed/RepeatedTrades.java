@@ -2,31 +2,31 @@ package dev.twinlane.feed;
 
 /**
  * Finds the trades that a source may be repeating after a loss. It compares the source's own times
- * of one symbol's trades with each other, since they may be hours apart from any clock. A symbol is
- * in doubt until it has had a new trade.
+ * of one symbol's trades with each other, since they may be hours apart from any clock.
  */
 final class RepeatedTrades {
-  /** For so long after its return, a source may give several old trades of a symbol. */
+  /** A symbol's old trades come together. If they go on for longer, it is their times that lag. */
   private static final long REPEATS_NS = 1_000_000_000;
 
-  /** By symbol, the time of its latest trade, and a hash of that one's price and size. */
+  /** By symbol, the time of its latest trade. */
   private final long[] latestNs;
-
-  private final int[] terms;
 
   /** By symbol, the number of the last loss since which one was taken, and one was left out. */
   private final int[] takenSince;
 
   private final int[] leftSince;
+
+  /** By symbol, until when more may be left out once one has been. */
+  private final long[] repeatsUntilNs;
+
   private int loss;
-  private long repeatsUntilNs;
   private long oldBeforeNs;
 
   RepeatedTrades(int symbols) {
     latestNs = new long[symbols];
-    terms = new int[symbols];
     takenSince = new int[symbols];
     leftSince = new int[symbols];
+    repeatsUntilNs = new long[symbols];
   }
 
   /** Notes that trades from before a time are history, which lanes may have had from elsewhere. */
@@ -35,9 +35,8 @@ final class RepeatedTrades {
   }
 
   /** Notes that the source is heard again after a loss. */
-  void onReturn(long presentNs) {
+  void onReturn() {
     loss++;
-    repeatsUntilNs = presentNs + REPEATS_NS;
   }
 
   /**
@@ -45,26 +44,21 @@ final class RepeatedTrades {
    *
    * @param reachedNs the latest time that the source has told in any message
    */
-  boolean take(int symbol, long timeNs, long price, long size, long reachedNs) {
-    int hash = Long.hashCode(31 * price + size);
-    boolean old = takenSince[symbol] != loss && mayBeOld(symbol, timeNs, hash, reachedNs);
-    (old ? leftSince : takenSince)[symbol] = loss;
-    if (timeNs >= latestNs[symbol]) {
-      latestNs[symbol] = timeNs;
-      terms[symbol] = hash;
+  boolean take(int symbol, long timeNs, long reachedNs) {
+    if (takenSince[symbol] == loss) {
+      latestNs[symbol] = Math.max(latestNs[symbol], timeNs);
+      return true;
+    } else if (timeNs <= latestNs[symbol] || timeNs < oldBeforeNs) {
+      if (leftSince[symbol] != loss) {
+        leftSince[symbol] = loss;
+        repeatsUntilNs[symbol] = reachedNs + REPEATS_NS;
+      }
+      if (reachedNs < repeatsUntilNs[symbol]) {
+        return false;
+      }
     }
-    return !old;
-  }
-
-  /** Later on, times that lag, stand still or once lay in the future must not hold trades back. */
-  private boolean mayBeOld(int symbol, long timeNs, int hash, long reachedNs) {
-    if (reachedNs < repeatsUntilNs) {
-      return timeNs <= latestNs[symbol] || timeNs < oldBeforeNs;
-    } else if (timeNs == latestNs[symbol]) {
-      return hash == terms[symbol];
-    } else if (timeNs < latestNs[symbol]) {
-      return latestNs[symbol] <= reachedNs;
-    }
-    return timeNs < oldBeforeNs && leftSince[symbol] != loss;
+    takenSince[symbol] = loss;
+    latestNs[symbol] = timeNs;
+    return true;
   }
 }

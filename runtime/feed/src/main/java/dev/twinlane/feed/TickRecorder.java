@@ -150,7 +150,7 @@ public final class TickRecorder implements TickPort {
     if (kind != TickKind.TRADE) {
       lastChangeNs = quotes.isChangedBy(firstWord, size) ? latestNs : lastChangeNs;
       quotes.take(latestNs, firstWord, size);
-    } else if (trades.take(symbol, timeNs, price, size, latestNs)) {
+    } else if (trades.take(symbol, timeNs, latestNs)) {
       lastTradeNs = latestNs;
     } else {
       owesGap |= tape.next() != lostAt;
@@ -198,7 +198,7 @@ public final class TickRecorder implements TickPort {
   /** Notes that the source is heard again. If a day has opened meanwhile, that lacks ticks too. */
   private void endLoss() {
     inLoss = false;
-    trades.onReturn(presentNs);
+    trades.onReturn();
     trades.beginAt(lastsTheNight ? openNs() : 0);
     if (lastsTheNight && lostUntilNs < openNs()) {
       advanceTo(openNs());

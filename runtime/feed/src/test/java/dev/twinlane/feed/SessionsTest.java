@@ -1,7 +1,5 @@
 package dev.twinlane.feed;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import dev.twinlane.fakes.KnownBug;
 import static dev.twinlane.io.Site.NORTH;
 import static dev.twinlane.io.Site.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.twinlane.api.TickKind;
 import dev.twinlane.api.TradingStatus;
 import dev.twinlane.fakes.FakeNode;
+import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.feed.mold.MoldPacket;
 import dev.twinlane.feed.mold.RecentMessages;
 import dev.twinlane.io.Names;
@@ -28,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What lanes hear as sessions, days and handlers begin and end. A trade's size is its serial. */
 class SessionsTest {

@@ -120,29 +120,27 @@ class TickRecorderTest {
     handler.call(own -> own.add(TickKind.TRADE, 0, 2, 0));
     handler.call(own -> own.add(TickKind.TRADE, 1, 1, 500 * MS));
     pass(1200);
-    handler.call(own -> own.add(TickKind.TRADE, 1, 1, 5000 * MS));
-    pass(100);
-    handler.call(own -> own.add(TickKind.TRADE, 1, 3, 0));
+    handler.call(own -> own.add(TickKind.TRADE, 1, 3, 5000 * MS));
     pass(100);
 
     assertThat(tradeSizes()).containsExactly(1L, 2L, 3L);
-    assertThat(lane.agent().events).containsExactly("open", "gap", "gap", "gap");
-    assertThat(lane.agent().bidSizes(3)).containsExactly(7L, 7L, 7L);
+    assertThat(lane.agent().events).containsExactly("open", "gap", "gap");
+    assertThat(lane.agent().bidSizes(3)).containsExactly(7L, 7L);
   }
 
   @Test
-  void aHandlerThatTakesOverLeavesOutEarlierTradesButNotAllThatLag() {
+  void aHandlerThatTakesOverLeavesOutASlowSnapshotsTradesButNotAllThatLag() {
     open(Map.of());
     handler.call(own -> own.recorder.onLoss());
     handler.call(own -> own.recorder.onTakeover());
     pass(1500);
-    for (int size = 1; size <= 3; size++) {
+    for (int size = 1; size <= 4; size++) {
       int serial = size;
       handler.call(own -> own.add(TickKind.TRADE, 0, serial, 5000 * MS));
-      pass(100);
+      pass(600);
     }
 
-    assertThat(tradeSizes()).containsExactly(2L, 3L);
+    assertThat(tradeSizes()).containsExactly(3L, 4L);
   }
 
   @Test
