@@ -4,6 +4,7 @@ import static dev.twinlane.gateway.Rig.MS;
 import static dev.twinlane.gateway.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.fakes.fix.FakeFixMessage;
 import dev.twinlane.fakes.fix.FakeFixSession;
 import dev.twinlane.gateway.GatewayControl.LoginStage;
@@ -20,7 +21,9 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CalendarTest {
   private static final List<DayOfWeek> ALL_DAYS = List.of(DayOfWeek.values());
@@ -368,7 +371,75 @@ class CalendarTest {
   }
 
   @Test
-  void aBustAfterTheLogoutIsFetchedBeforeTheReset() {
+  void aHedgeIsNotKeptForTheNextSessionThoughTheGatewayMissedTheClose() {
+    SessionRules rules = new SessionRules(0, List.of(), List.of(), hours(12, 7, 900), false);
+    Rig rig = new Rig(1, OrderSettings.STANDARD, rules, "A");
+    rig.market().fillRatio = 0;
+    trade(rig, 1);
+    long decidedNs = rig.timeNs();
+    List.of(Site.values()).forEach(site -> rig.node(site).crash());
+    rig.market().holds = 1;
+    runTo(rig, 14);
+    Order hedge = rig.lane.save(0, Order.Kind.NEW, 0, 100, decidedNs, Order.NEVER_EXPIRES);
+    List.of(Site.values()).forEach(site -> rig.node(site).restart());
+    rig.awaitLogins();
+    rig.grant(0, Site.NORTH);
+    runTo(rig, 20);
+    assertThat(rig.lane.outcomes).containsEntry(FakeLane.text(hedge), Report.Type.REJECTED);
+    assertThat(rig.session("A").heard("D")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Order.Auction.class)
+  void noOrderOfTheNightRestsAtTheReset(Order.Auction auction) {
+    TradingCalendar usual = hours(40, 7, 40);
+    TradingCalendar early =
+        new TradingCalendar(
+            usual.zone(),
+            usual.days(),
+            usual.open(),
+            usual.close(),
+            List.of(),
+            List.of(),
+            usual.until(),
+            new TradingCalendar.Logins(60 * SECOND, SECOND, usual.logins().reset(), ALL_DAYS));
+    Rig rig =
+        new Rig(
+            1,
+            OrderSettings.STANDARD,
+            new SessionRules(0, List.of(), List.of(), early, false),
+            "A");
+    rig.market().fillRatio = 0;
+    rig.market().quoteRatio = 0;
+    trade(rig, 1);
+    rig.world.network().delay("south.log", Rig.VENUE, 80 * MS, 0);
+    while (rig.world.nowNs() < 35 * SECOND) {
+      rig.lane.save(0, Order.Kind.NEW, 0, 100, rig.timeNs(), SECOND).auction = auction;
+      rig.world.runFor(100 * MS);
+    }
+    assertThat(rig.session("A").connected()).isFalse();
+    assertThat(rig.login("A").hasOrders()).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "TC6: a bust after the Logout is lost if the venue is away during the last call",
+      withExceptions = KnownBug.class)
+  void aMissedLastCallLosesNoBustInSilence() {
+    Rig rig = withABustAfterTheLogout();
+    rig.session("A").refusal = "down";
+    runTo(rig, 60);
+    rig.session("A").refusal = "";
+    rig.session("A").reset();
+    runTo(rig, 75);
+    rig.command(new GatewayControl.Open(2));
+    runTo(rig, 78);
+    boolean unnoticed = rig.login("A").stage() == LoginStage.OPEN;
+    long shares = rig.lane.filled.values().stream().mapToLong(Math::abs).sum();
+    KnownBug.costs("busted shares that the books hold", unnoticed ? shares : 0, 100);
+  }
+
+  private static Rig withABustAfterTheLogout() {
     SessionRules rules = new SessionRules(0, List.of(), List.of(), hours(4, 7, 60), false);
     Rig rig = new Rig(1, OrderSettings.STANDARD, rules, "A");
     rig.market().answering = false;
@@ -379,6 +450,12 @@ class CalendarTest {
     runTo(rig, 15);
     assertThat(rig.session("A").connected()).isFalse();
     rig.send("A", "8", "11=" + id + "|17=E2|19=E1|150=H|14=0|151=0|");
+    return rig;
+  }
+
+  @Test
+  void aBustAfterTheLogoutIsFetchedBeforeTheReset() {
+    Rig rig = withABustAfterTheLogout();
     runTo(rig, 55);
     assertThat(rig.lane.story).endsWith("BUSTED 100, leaves 0");
     assertThat(rig.session("A").connected()).isFalse();

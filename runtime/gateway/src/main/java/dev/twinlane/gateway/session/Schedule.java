@@ -24,6 +24,9 @@ public final class Schedule {
   /** For this long before that, a login fetches what the venue has reported since its Logout. */
   private static final long LAST_CALL_NS = 20 * Connection.SECOND_NS;
 
+  /** For this long before that, no order may come to rest, and the auction's orders must end. */
+  private static final long CLEARING_NS = 5 * Connection.SECOND_NS;
+
   /** With less time than this between the two, a new connection would fetch nothing. */
   private static final long LOGON_NS = 3 * Connection.SECOND_NS;
 
@@ -113,6 +116,9 @@ public final class Schedule {
     long turnNs = allClosedNs + (inSession && openedNs < allClosedNs ? GatewayState.AUCTION_NS : 0);
     if (feed.isOpen() && dayIsOver && clock.timeNs() >= turnNs) {
       closedDay = feed.today();
+      if (clock.timeNs() - turnNs > Connection.SECOND_NS) {
+        all.stream().filter(one -> one.phase().inSession()).forEach(Schedule::endMissedSession);
+      }
       propose(new Input.CloseDay(feed.today(), true, goingOn(state, allClosedNs)), nowNs);
     } else if (!feed.isOpen()
         && inSession
@@ -122,6 +128,13 @@ public final class Schedule {
             || (dayIsOver && feed.day(feed.today()).closeNs() >= turnNs))) {
       propose(new Input.OpenDay(feed.today() + 1), nowNs);
     }
+  }
+
+  /**
+   * The gateway has slept through a close. What was decided before may not trade in this session.
+   */
+  private void endMissedSession() {
+    proposer.propose(new Input.CloseVenue(venue, phase().close().lastNs(), true, 0, 0));
   }
 
   /** Returns the sessions that were under way at the last close, unless the day had a night. */
@@ -152,9 +165,19 @@ public final class Schedule {
             && state.uncancelled().isEmpty());
   }
 
-  /** Ends this venue's orders at its own close, when another's session keeps the market open. */
+  /** Returns whether the order logins are about to leave for the venue's reset. */
+  private boolean isClearing() {
+    return calendar.exists()
+        && phase().reset().nextNs() - clock.timeNs() < RESET_MARGIN_NS + CLEARING_NS
+        && clock.timeNs() - phase().close().lastNs() > CLEARING_NS;
+  }
+
+  /**
+   * Ends this venue's orders at its own close, when another's session keeps the market open, and
+   * before its reset.
+   */
   private void closeAlone(GatewayState state, long nowNs) {
-    if (!state.feed().isOpenAt(venue)
+    if (!(state.feed().isOpenAt(venue) || (state.feed().today() > 0 && isClearing()))
         || trades(state.feed())
         || phase().inSession()
         || !clock.isSet()
@@ -168,7 +191,7 @@ public final class Schedule {
     boolean night = timeNs < dawnNs;
     boolean shut =
         night && (timeNs >= logoutNs() || resetNs - timeNs < RESET_MARGIN_NS + LAST_CALL_NS);
-    boolean auctionToo = timeNs - closedNs > GatewayState.AUCTION_NS;
+    boolean auctionToo = timeNs - closedNs > GatewayState.AUCTION_NS || isClearing();
     // Orders that were decided before the close may still come, until the auction's minute is over.
     if (closedNs != closedAloneNs
         || (shut && state.feed().shutUntilNs(venue) < Math.min(dawnNs, timeNs + SHUT_NS / 2))
@@ -193,7 +216,7 @@ public final class Schedule {
   private long dawnNs() {
     long openNs = phase().open().nextNs();
     long resetNs = phase().reset().nextNs();
-    return Math.max(openNs - calendar.logins().beforeNs(), resetNs < openNs ? resetNs : 0);
+    return Math.max(openNs - calendar.logins().beforeNs(), resetNs <= openNs ? resetNs : 0);
   }
 
   private void awaitOpen(GatewayState state, long nowNs) {
