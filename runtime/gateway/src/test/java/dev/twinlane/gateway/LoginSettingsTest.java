@@ -101,6 +101,32 @@ class LoginSettingsTest {
   }
 
   @Test
+  void aStandbyThatHangsUpHidesNoHeartbeatFromTheMainAddress() {
+    SessionRules seeking = SessionRules.NONE.with(new Failover(false, false, true));
+    Rig other = new Rig(1, OrderSettings.STANDARD, seeking, "A");
+    FakeEndpoint<FakeFixVenue> standby = other.world.start("standby", FakeFixVenue::new);
+    other.session("A").leastHeartbeat = 30;
+    standby.agent().session("A").leastHeartbeat = 60;
+    List<Place> places =
+        List.of(new Place(Rig.VENUE, FakeFixVenue.PORT), new Place("standby", FakeFixVenue.PORT));
+    AtSite both = new AtSite(places, List.of());
+    List<LoginSettings> own = List.of(new LoginSettings("A", "", "", List.of(), both, both));
+    List.of(Site.values()).forEach(site -> other.restart(site, venue -> venue.with(own)));
+    other.awaitLogins();
+    assertThat(standby.agent().session("A").heard("A")).isNotEmpty();
+  }
+
+  @Test
+  void aLogonsOwnHeaderFieldStandsBeforeItsBody() {
+    AtSite usual = at("NY", FakeFixVenue.PORT);
+    LoginSettings own =
+        new LoginSettings("A", "", "", List.of(new Field(50, "DESK")), usual, usual);
+    restartBoth(venue -> venue.with(List.of(own)));
+    List<FakeFixMessage> logons = rig.session("A").heard("A");
+    assertThat(logons.get(logons.size() - 1).text()).containsSubsequence("|50=DESK|", "98=0|");
+  }
+
+  @Test
   void aDataLoginThatCannotBeReachedGivesWayToTheNext() {
     rig.session("DATA2").refusal = "not now";
     AtSite nowhere = at("NY", NOBODY);
@@ -136,6 +162,10 @@ class LoginSettingsTest {
     restartBoth(listing("B", "A"));
     rig.send("A", "8", "11=" + id + "|17=E2|19=E1|150=H|14=0|151=0|");
     assertThat(rig.lane.story).endsWith("BUSTED 100, leaves 0");
+    rig.await(
+        () ->
+            List.of(rig.login("A").holder(), rig.login("B").holder())
+                .containsAll(List.of("north", "south")));
     rig.command(new GatewayControl.Close(1));
     rig.await(() -> !rig.session("A").connected());
 

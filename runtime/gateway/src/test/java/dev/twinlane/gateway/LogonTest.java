@@ -21,6 +21,7 @@ import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What venues demand of a Logon, and how they number what follows it. */
 class LogonTest {
@@ -69,6 +70,18 @@ class LogonTest {
         .extracting(one -> one.get(108))
         .containsExactly(asked.split(" "));
     assertThat(rig.status(Site.SOUTH).covers().get(0).heartbeatSeconds()).isEqualTo(least);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 700, 1100, 1500})
+  void aBusyLoginCostsTheOtherSiteNoShortHeartbeat(int busyMs) {
+    Rig rig = Rig.scripted(SessionRules.NONE.with(new Failover(false, false, true)), "A");
+    rig.session("A").windingUpNs = busyMs * MS;
+    rig.node(Site.SOUTH).crash();
+    rig.await(
+        () -> rig.login("A").holder().equals("north") && rig.login("A").stage() == LoginStage.OPEN);
+    assertThat(rig.session("A").heard("A")).extracting(one -> one.get(108)).containsOnly("1");
+    assertThat(rig.status(Site.NORTH).covers().get(0).heartbeatSeconds()).isOne();
   }
 
   @Test

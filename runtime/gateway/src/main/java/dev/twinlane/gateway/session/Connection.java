@@ -7,6 +7,7 @@ import dev.twinlane.gateway.fix.FixWriter;
 import dev.twinlane.gateway.fix.MsgTypes;
 import dev.twinlane.gateway.fix.Tags;
 import dev.twinlane.gateway.state.Input;
+import dev.twinlane.gateway.state.login.Heartbeat;
 import dev.twinlane.gateway.state.login.Outgoing;
 import dev.twinlane.io.ByteStream;
 import dev.twinlane.io.MalformedException;
@@ -30,6 +31,7 @@ abstract class Connection implements ByteStream.Handler {
   final String login;
   final Route route;
   private final ByteStream.Target address;
+  private final Heartbeats.Door door;
   final long id;
   long stepLimitNs = STEP_LIMIT_NS;
 
@@ -45,6 +47,7 @@ abstract class Connection implements ByteStream.Handler {
   private final long bornNs;
   private final FixWriter header = MsgTypes.begin(MsgTypes.HEARTBEAT);
   private @Nullable FixReader reader;
+  private int venuesHeartbeatSeconds;
   private boolean heldBack;
   private boolean dialled;
   private boolean claiming;
@@ -88,8 +91,9 @@ abstract class Connection implements ByteStream.Handler {
     this.route = route;
     login = route.login;
     address = route.address();
+    door = route.door();
     id = context.environment().random().nextLong() | 1;
-    heartbeatSeconds = route.heartbeats.seconds();
+    heartbeatSeconds = route.heartbeats.secondsAt(door);
     heartbeatNs = heartbeatSeconds * SECOND_NS;
     bornNs = context.environment().nowNs();
     heardNs = bornNs;
@@ -169,6 +173,13 @@ abstract class Connection implements ByteStream.Handler {
 
   final boolean loggedOn() {
     return loggedOn;
+  }
+
+  /** Returns its heartbeat as the log may have it. */
+  final Heartbeat heartbeat() {
+    return context.version().getAsInt() < Heartbeat.SINCE
+        ? Heartbeat.UNKNOWN
+        : new Heartbeat(heartbeatSeconds, Math.max(heartbeatSeconds, venuesHeartbeatSeconds));
   }
 
   /** Has it claim nothing until {@link #proceed}, since the other site still holds the login. */
@@ -287,7 +298,9 @@ abstract class Connection implements ByteStream.Handler {
     }
     if (loggedOn || fields.type().equals(MsgTypes.LOGON)) {
       if (!loggedOn) {
-        route.heartbeats.onTaken(heartbeatSeconds);
+        route.heartbeats.onTaken(door, heartbeatSeconds);
+        String named = fields.text(Tags.HEART_BT_INT);
+        venuesHeartbeatSeconds = named.matches("\\d{1,6}") ? Integer.parseInt(named) : 0;
       }
       onMessage(fields);
       loggedOn = true;
@@ -321,7 +334,7 @@ abstract class Connection implements ByteStream.Handler {
     ending = new Ending(cause, told);
     boolean young = !loggedOn || context.environment().nowNs() - bornNs < SECOND_NS;
     if (claimed && young && (cause == Cause.REFUSED || cause == Cause.BROKEN || timedOut)) {
-      route.heartbeats.onFailed(heartbeatSeconds, told);
+      route.heartbeats.onFailed(door, heartbeatSeconds, told);
     }
     stream.flush();
     stream.close();

@@ -20,6 +20,7 @@ final class Handback {
   private final Site site;
   private final List<String> logins;
   private final Map<String, LoginSlot> slots;
+  private int share;
   private int heldHere;
   private int heldThere;
   private long offerAtNs;
@@ -34,22 +35,27 @@ final class Handback {
   void poll(GatewayState state, boolean otherIsAvailable, long nowNs) {
     int here = 0;
     int there = 0;
+    int needed = 0;
     LoginSlot offered = null;
     for (String name : logins) {
       Login login = state.knownLogin(name);
+      needed += login == null || login.isNeeded(state.feed()) ? 1 : 0;
       if (login == null || !login.holding().isOpen()) {
         continue;
       }
       if (login.holding().isAt(site)) {
         here++;
-        boolean better = !login.hasOrders() && (offered == null || login.standing.isSpare());
+        boolean better =
+            !login.hasOrders()
+                && (offered == null || login.standing.isSpare() || login.isRetired());
         offered = better ? slots.get(name) : offered;
       } else {
         there++;
       }
     }
+    share = Spread.shareOf(needed);
     offerGapNs = there > heldThere || !otherIsAvailable ? FIRST_OFFER_NS : offerGapNs;
-    if (here <= Spread.shareOf(logins.size()) || !otherIsAvailable) {
+    if (here <= share || !otherIsAvailable) {
       offerAtNs = nowNs + offerGapNs;
     } else if (there > heldThere) {
       offerAtNs = nowNs + LoginHolder.MOVE_GAP_NS;
@@ -62,6 +68,6 @@ final class Handback {
   }
 
   boolean hasItsShare() {
-    return heldHere >= Spread.shareOf(logins.size());
+    return heldHere >= share;
   }
 }

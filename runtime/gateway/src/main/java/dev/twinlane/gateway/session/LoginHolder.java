@@ -73,7 +73,7 @@ public final class LoginHolder {
       dropCopies.add(copy);
       addSlot(login, home, copy::hold);
     }
-    orderHandback = new Handback(site, context.venue().logins(), orderSlots);
+    orderHandback = new Handback(site, context.venue().loginsWithRetired(), orderSlots);
     copyHandback = new Handback(site, context.venue().dropCopyLogins(), orderSlots);
     dataRoutes =
         context.venue().dataLogins().stream()
@@ -125,6 +125,7 @@ public final class LoginHolder {
       offerAtNs = nowNs + 2 * MOVE_GAP_NS;
       nextToLeave = 0;
     }
+    heartbeats.watch(state.loginsAt(context.venue().number()));
     boolean available = isAvailable(site.other(), state);
     boolean inMaintenance = dialling.inMaintenance.contains(site);
     orderHandback.poll(state, available && !inMaintenance, nowNs);
@@ -218,7 +219,7 @@ public final class LoginHolder {
     slots.forEach(LoginSlot::close);
   }
 
-  /** Returns the heartbeat of the order logins, as far as this site has found it. */
+  /** Returns the heartbeat of the order logins, as far as this site knows it. */
   public int heartbeatSeconds() {
     return heartbeats.atMostSeconds();
   }

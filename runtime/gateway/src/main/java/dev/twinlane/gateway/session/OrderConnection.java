@@ -603,7 +603,7 @@ final class OrderConnection extends Connection implements Arrivals.Taker<OrderCo
     inTurn.accept(new Input.Received(id, number, number + 1, arrival.sentNs, arrival.execution));
     if (arrival.isEcho && stage == Stage.AWAITING_ECHO) {
       stage = Stage.OPEN;
-      inTurn.accept(new Input.Opened(id));
+      inTurn.accept(new Input.Opened(id, heartbeat()));
     }
     return true;
   }

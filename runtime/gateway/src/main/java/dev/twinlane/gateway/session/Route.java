@@ -6,9 +6,16 @@ import dev.twinlane.io.ByteStream;
 import dev.twinlane.io.Site;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** How one site reaches one login, and which of the login's addresses it tries next. */
 final class Route {
+  /** The standard header's sub IDs and location IDs, and its fields for a third party. */
+  private static final Set<Integer> ROUTING_TAGS =
+      Set.of(50, 57, 115, 116, 128, 129, 142, 143, 144, 145);
+
   final String login;
   final String compId;
   final String target;
@@ -20,6 +27,7 @@ final class Route {
   final List<Field> logonHeaderTags;
 
   private final List<ByteStream.Target> addresses;
+  private final List<Heartbeats.Door> doors;
 
   /** How many attempts have got no session that lasted. */
   private int turn;
@@ -31,16 +39,25 @@ final class Route {
     compId = settings.sender();
     target = settings.target();
     headerTags = settings.at(site).headerTags();
+    List<Field> own = settings.logonTags();
+    Predicate<Field> isUsual = field -> withTag(headerTags, field.tag()).isPresent();
     logonHeaderTags =
-        headerTags.stream()
-            .map(usual -> withTag(settings.logonTags(), usual.tag()).orElse(usual))
+        Stream.concat(
+                headerTags.stream().map(usual -> withTag(own, usual.tag()).orElse(usual)),
+                own.stream().filter(isUsual.negate().and(Route::isOfTheHeader)))
             .filter(field -> !field.value().isEmpty())
             .toList();
     logonTags =
-        settings.logonTags().stream()
-            .filter(field -> !field.value().isEmpty() && withTag(headerTags, field.tag()).isEmpty())
+        own.stream()
+            .filter(
+                field -> !field.value().isEmpty() && !isUsual.test(field) && !isOfTheHeader(field))
             .toList();
     addresses = context.venue().addresses(login, site, context.passwords());
+    doors = addresses.stream().map(any -> new Heartbeats.Door()).toList();
+  }
+
+  private static boolean isOfTheHeader(Field field) {
+    return ROUTING_TAGS.contains(field.tag());
   }
 
   private static Optional<Field> withTag(List<Field> fields, int tag) {
@@ -50,6 +67,11 @@ final class Route {
   /** Goes round the configured addresses, and in each round to another that their names have. */
   ByteStream.Target address() {
     return addresses.get(turn % addresses.size()).atTurn(turn / addresses.size());
+  }
+
+  /** Returns what is known of heartbeats at the {@link #address}. */
+  Heartbeats.Door door() {
+    return doors.get(turn % doors.size());
   }
 
   void onNoSession() {

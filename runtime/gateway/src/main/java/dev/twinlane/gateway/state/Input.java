@@ -5,6 +5,7 @@ import dev.twinlane.gateway.former.EarlyWriteLicence;
 import dev.twinlane.gateway.former.EarlyWrites;
 import dev.twinlane.gateway.state.fill.BookedFill;
 import dev.twinlane.gateway.state.fill.FillSearch;
+import dev.twinlane.gateway.state.login.Heartbeat;
 import dev.twinlane.gateway.state.login.Outgoing;
 import dev.twinlane.gateway.state.order.OrderBytes;
 import dev.twinlane.gateway.state.report.Execution;
@@ -232,7 +233,11 @@ public sealed interface Input {
 
   /** The venue has echoed, and all that it sent before that is logged. */
   @Tag(25)
-  record Opened(long connection) implements OnConnection {}
+  record Opened(long connection, @Since(9) Heartbeat heartbeat) implements OnConnection {
+    public Opened(long connection) {
+      this(connection, Heartbeat.UNKNOWN);
+    }
+  }
 
   /**
    * A strategy's requests from a number on are not written, and Heartbeats take their numbers.

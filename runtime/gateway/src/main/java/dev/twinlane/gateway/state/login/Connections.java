@@ -167,7 +167,9 @@ public class Connections {
       login.say(say.word(), say.argument());
     } else if (news instanceof Input.Cut cut) {
       login.cut(cut.firstUnconsumed());
-    } else if (news instanceof Input.Opened && login.holding().stage() == Holding.Stage.CUT) {
+    } else if (news instanceof Input.Opened opened
+        && login.holding().stage() == Holding.Stage.CUT) {
+      login.heartbeat = opened.heartbeat();
       open(login);
       router.advanceAll();
       noteOpen(login.holding());

@@ -63,6 +63,9 @@ public final class Login {
   /** When the last fill of one of its orders was booked, or 0. */
   public long filledNs;
 
+  /** The heartbeat of its last session. */
+  public Heartbeat heartbeat = Heartbeat.UNKNOWN;
+
   /** Whether its last session has ended with a Logout. */
   private boolean loggedOut;
 
@@ -147,7 +150,8 @@ public final class Login {
       @Since(8) Optional<KeptNumbers> kept,
       @Since(8) long reviewedNumber,
       @Since(8) Optional<Standing.Saved> standing,
-      @Since(8) Optional<Detour.Saved> detour) {}
+      @Since(8) Optional<Detour.Saved> detour,
+      @Since(9) Heartbeat heartbeat) {}
 
   public Login(int venue, String name, Effects effects, IntSupplier version) {
 
@@ -201,6 +205,7 @@ public final class Login {
     filledNs = saved.filledNs;
     loggedOut = saved.loggedOut;
     kept = saved.kept;
+    heartbeat = saved.heartbeat;
     requests.reviewedNumber = saved.reviewedNumber;
     licence = saved.licence.orElse(null);
     this.version = version;
@@ -243,7 +248,8 @@ public final class Login {
         kept,
         requests.reviewedNumber,
         standing.saved(),
-        detour.saved());
+        detour.saved(),
+        heartbeat);
   }
 
   public String name() {
