@@ -8,8 +8,8 @@
 
 **Fix.** Both give a login up through `LoginSlot.offer`, which waits until a Logon is allowed. The command names the gap while it waits. A site dates an open order login's Logon by the log.
 
-The budget now also counts a connection that began and ended between two polls. A site that woke from a pause had missed such a Logon, and logged on within the gap (RK7).
+The budget now also counts a connection that began and ended between two polls. A site that woke from a pause had missed such a Logon, and logged on within the gap (RK7). A model testing that found a restarted site waiting a whole gap for a Logon of long ago, so such a Logon is dated by its claim in the log.
 
 **Cost.** `maintenance begin` can take up to `logon_gap` longer.
 
-**Test.** `MaintenanceTest.aLoginMovesOnlyOnceItsNextLogonIsAllowed`.
+**Tests.** `MaintenanceTest.aLoginMovesOnlyOnceItsNextLogonIsAllowed` and `LogonTest.aSiteThatStartsLongAfterTheLastLogonWaitsForNoGap`.

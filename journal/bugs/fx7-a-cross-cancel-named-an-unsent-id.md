@@ -12,4 +12,4 @@ A model testing this fix found two faults in it. Endless rounds took all of the 
 
 **Cost.** An order that the venue no longer knows gets a cancel every 8 s while its login is lost, within the rate of the gateway's own requests.
 
-**Test.** `CrossCancelTest.eachIdThatTheOrderMayHaveIsTriedUntilItHasEnded`.
+**Tests.** `CrossCancelTest.eachIdThatTheOrderMayHaveIsTriedUntilItHasEnded` and `repeatsLeaveTheRateToTheSurvivingLoginsOwnCancels`.

@@ -147,6 +147,28 @@ class CrossCancelTest {
         .containsExactly(true, false, true, false);
   }
 
+  @Test
+  void repeatsLeaveTheRateToTheSurvivingLoginsOwnCancels() {
+    SessionRules rules = new SessionRules(20, List.of(), List.of(), TradingCalendar.NONE, false);
+    Rig slow = Rig.scripted(rules.with(new Failover(false, true, false)), "A", "B");
+    slow.market().answering = true;
+    slow.market().fillRatio = 0;
+    slow.market().crossCancel = false;
+    for (int placed = 0; placed < 80; placed++) {
+      if (placed == 50) {
+        slow.session("A").refusal = "down";
+        slow.node(Site.SOUTH).pause();
+        slow.grant(0, Site.NORTH);
+        slow.world.runFor(300 * MS);
+      }
+      slow.place(Order.Kind.NEW, "", 100);
+      slow.world.runFor(150 * MS);
+    }
+    slow.command(new GatewayControl.Recall("*", CancelScope.ALL));
+    slow.world.runFor(8 * SECOND);
+    assertThat(slow.market().restingOrders()).as("those of the lost login").isEqualTo(50);
+  }
+
   /** Returns an order whose change has its number on the login A, and never reaches the venue. */
   private String changeAsSouthIsLost(Order.Kind change) {
     String order = rig.resting();

@@ -3,6 +3,7 @@ package dev.twinlane.gateway;
 import static dev.twinlane.gateway.Rig.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.gateway.fix.FixVersion;
 import dev.twinlane.io.Site;
 import dev.twinlane.wire.CancelScope;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An order ends in the books only on proof. Until then a halt waits for it, and cancels it. */
 class ProvenEndsTest extends ScriptedOrder {
@@ -123,6 +125,24 @@ class ProvenEndsTest extends ScriptedOrder {
     }
     assertThatTheLoginsGoOn();
     assertThat(story).endsWith("CANCELLED NEW, leaves 0");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "KN4: a venue that keeps calling a live order unknown is believed",
+      withExceptions = KnownBug.class)
+  void aLiveOrderOutlastsAVenueThatFindsItByNeitherCancelNorQuestion() {
+    accept();
+    rig.command(new GatewayControl.Recall("*", CancelScope.ALL));
+    for (int round = 1; round <= 2; round++) {
+      int cancels = round;
+      rig.await(() -> rig.session(login).heard("F").size() == cancels);
+      refuse(last(), "37=NONE|39=8|434=1|");
+      rig.await(() -> rig.session(login).heard("H").size() == cancels);
+      report("37=NONE|150=I|39=8|14=0|151=0|");
+    }
+    assertThatTheLoginsGoOn();
+    KnownBug.costs("live orders that have ended", 1 - rig.status(Site.NORTH).restingOrders(), 1);
   }
 
   @Test
