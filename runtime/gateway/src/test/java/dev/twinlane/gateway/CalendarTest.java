@@ -182,21 +182,23 @@ class CalendarTest {
     assertThat(rig.market().restingOrders()).as("before the reset").isZero();
   }
 
+  private static TradingCalendar loggingOnEarly(TradingCalendar usual, int seconds) {
+    return new TradingCalendar(
+        usual.zone(),
+        usual.days(),
+        usual.open(),
+        usual.close(),
+        List.of(),
+        List.of(),
+        usual.until(),
+        new TradingCalendar.Logins(seconds * SECOND, SECOND, usual.logins().reset(), ALL_DAYS));
+  }
+
   private static Rig withAnOrderForALaterVenuesOpening() {
     FixSettings earlier =
         VenuesTest.FAR_VENUE.with(
             new SessionRules(0, List.of(), List.of(), hours(2, 9, 900), false));
-    TradingCalendar usual = hours(30, 40, 900);
-    TradingCalendar later =
-        new TradingCalendar(
-            usual.zone(),
-            usual.days(),
-            usual.open(),
-            usual.close(),
-            List.of(),
-            List.of(),
-            usual.until(),
-            new TradingCalendar.Logins(25 * SECOND, SECOND, usual.logins().reset(), ALL_DAYS));
+    TradingCalendar later = loggingOnEarly(hours(30, 40, 900), 25);
     Rig rig =
         new Rig(
             1,
@@ -392,17 +394,7 @@ class CalendarTest {
   @ParameterizedTest
   @EnumSource(Order.Auction.class)
   void noOrderOfTheNightRestsAtTheReset(Order.Auction auction) {
-    TradingCalendar usual = hours(40, 7, 40);
-    TradingCalendar early =
-        new TradingCalendar(
-            usual.zone(),
-            usual.days(),
-            usual.open(),
-            usual.close(),
-            List.of(),
-            List.of(),
-            usual.until(),
-            new TradingCalendar.Logins(60 * SECOND, SECOND, usual.logins().reset(), ALL_DAYS));
+    TradingCalendar early = loggingOnEarly(hours(40, 7, 40), 60);
     Rig rig =
         new Rig(
             1,
