@@ -8,7 +8,7 @@
 
 **Fix.** From cluster version 6 the tries name the accepted ID and then each replace in doubt. A round that fails is followed by another after 8 s, until the venue calls the order cancelled or its login is back.
 
-A model testing this fix found two faults in it. Endless rounds took all of the surviving login's rate, so that its own orders were not cancelled. Repeats now go 16 at a time, and only while that login has no cancel of its own due and half of its rate free. And a refusal that called the old ID cancelled ended the tries, though a replace may have succeeded that ID.
+A model testing this fix found two faults in it. Endless rounds took all of the surviving login's rate, so that its own orders were not cancelled. A repeat now waits while that login has a cancel of its own due. New rounds begin for 16 orders at a time, while half of its rate is free. And a refusal that called the old ID cancelled ended the tries, though a replace may have succeeded that ID.
 
 **Cost.** An order that the venue no longer knows gets a cancel every 8 s while its login is lost, within the rate of the gateway's own requests.
 

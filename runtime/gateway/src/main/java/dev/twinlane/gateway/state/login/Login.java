@@ -109,7 +109,7 @@ public final class Login {
   /** Its last connection that this member has applied. No summary has it, and no rule uses it. */
   private long lastConnection;
 
-  /** When that was claimed, or 0 if a summary has brought it. */
+  /** By when that was claimed, or 0 if that is unknown. */
   private long claimedNs;
 
   /** What an operator last gave as its next outgoing number, or 0. */
@@ -177,6 +177,7 @@ public final class Login {
     venue = saved.venue;
     holding = saved.holding;
     lastConnection = holding.connection();
+    claimedNs = holding.isOpen() ? saved.openedNs : 0;
     listed = saved.listed;
     nextOutgoing = saved.nextOutgoing;
     nextIncoming = saved.nextIncoming;

@@ -79,15 +79,16 @@ public final class CrossCancels {
     }
   }
 
-  /** A repeat yields to first tries, and to what the surviving login has to send for itself. */
-  private boolean hasRoomForRepeats(@Nullable Login carrier) {
-    return !isChained()
-        || (carrier != null && carrier.ownRequestsDue.isEmpty() && carrier.throttle.isHalfFree());
+  /** A repeat yields to the cancels of the surviving login's own orders. */
+  private boolean hasRoomForRepeats(Login carrier) {
+    return !isChained() || carrier.ownRequestsDue.isEmpty();
   }
 
   private void endPauses(Login login) {
     Detour detour = login.detour;
-    if (detour.inUse && !hasRoomForRepeats(carrierFor(login))) {
+    Login carrier = detour.inUse ? carrierFor(login) : null;
+    boolean isIdle = carrier != null && hasRoomForRepeats(carrier) && carrier.throttle.isHalfFree();
+    if (detour.inUse && !isIdle) {
       return;
     }
     LiveOrder order;
