@@ -128,6 +128,21 @@ class ProvenEndsTest extends ScriptedOrder {
   }
 
   @Test
+  void norDoesALateCopyOfAFillUndoThatRejection() {
+    accept();
+    report(FILL);
+    rig.place(Order.Kind.CANCEL, id, 0);
+    report("150=8|39=8|14=30|151=0|");
+    rig.send(otherLogin, "8", about(id, FILL));
+    refuse(last(), "37=V1|39=8|102=0|");
+    refuse(last(), "37=V1|39=8|102=0|");
+    rig.await(() -> !rig.session(login).heard("H").isEmpty());
+    report("150=I|39=8|14=30|151=0|");
+    assertThatTheLoginsGoOn();
+    assertThat(story).endsWith("CANCELLED NEW, leaves 0");
+  }
+
+  @Test
   @ExpectedToFail(
       value = "KN4: a venue that keeps calling a live order unknown is believed",
       withExceptions = KnownBug.class)

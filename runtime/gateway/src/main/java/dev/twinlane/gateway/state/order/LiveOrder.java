@@ -131,7 +131,7 @@ public final class LiveOrder extends Indexed {
   /** Whether the venue has called it calculated while a part of it rested. */
   public boolean restsCalculated;
 
-  /** Whether a rejection that may have meant something else has come since it was shown resting. */
+  /** Whether a rejection that may have meant something else has come since it was found resting. */
   public boolean calledRejected;
 
   /** The most that had filled when any of its unanswered replaces got its number. */

@@ -49,6 +49,8 @@ final class Endings {
         && bearsItsId(said, order)) {
       order.calledRejected = true;
       onNotFound(order, order.asked ? Sign.HINT : Sign.CLAIM); // It may refuse the question.
+    } else if (news.answersThatItLives()) {
+      order.calledRejected = false; // A fill would not do, since it may be a late copy.
     }
     if (!proofs.proveTheEnd()) {
       return leaveOpen(news, order, named, proofs.restByTheBooks());
@@ -257,7 +259,6 @@ final class Endings {
   static void onShownResting(LiveOrder order) {
     order.refusalSign = Sign.NONE;
     order.answerSign = Sign.NONE;
-    order.calledRejected = false;
   }
 
   /** Returns whether an order that a cancel has missed is known to be gone. */
