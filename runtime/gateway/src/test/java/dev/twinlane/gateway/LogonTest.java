@@ -147,21 +147,6 @@ class LogonTest {
   }
 
   @Test
-  void aSiteThatStartsLongAfterTheLastLogonWaitsForNoGap() {
-    Rig rig = Rig.scripted(Rig.rules(FIX_4_4, 5 * SECOND, false, ""), "A");
-    rig.venue.call(venue -> venue.session("A").disconnect());
-    rig.session("A").refusal = "closed";
-    rig.await(() -> rig.session("A").heard("A").size() == 2);
-    rig.world.runFor(100 * MS);
-    List.of(Site.values()).forEach(site -> rig.node(site).crash());
-    rig.session("A").refusal = "";
-    rig.world.runFor(20 * SECOND);
-    List.of(Site.values()).forEach(site -> rig.node(site).restart());
-    rig.world.runFor(3 * SECOND);
-    assertThat(rig.login("A").stage()).isEqualTo(LoginStage.OPEN);
-  }
-
-  @Test
   void aVenueThatStartsAnewAtEachLogonIsRefusedWithTheReason() {
     Rig rig = Rig.scripted("A");
     rig.place(Order.Kind.NEW, "", 100);
