@@ -49,3 +49,29 @@ With the first two, `76e9875a` took 999 s, and four of its jobs [failed](bugs/ha
 So the release's checks now follow those tests at once, beside the seeds. `LabTest` became four classes, which take 39 s in place of 106. Lint without the optimizing compiler costs 390 s of CPU.
 
 `de957c56` then passed in a fresh clone in 898 s. Lint ended 31 s after all else, so it now has cores of its own. A run takes 20,000 s of CPU, which is 625 s on 32 cores, so new tests have little room.
+
+## On 8 cores
+
+CI's machine shrank from 32 cores to 8, with 32 GiB and 90 minutes. A run of `cef51b42` then took 66 minutes and 25,900 s of CPU, and failed: five simulators with no cap on their heaps held 23 GB, and the kernel killed one.
+Below 16 cores it also ran no mutant and left out nine of the audit's scenarios, and said neither.
+
+| Change | Measured |
+|---|---|
+| Every test JVM has a cap, and a patient job waits until its heap fits in 17 GB | The machine used at most 28.5 GB in a run in which lint, then uncapped, held 6. Lint now gets 4. |
+| A simulated module's classes share one JVM | The gateway's take 487 s of CPU. |
+| All the simulator's classes share one | Up to 6.7 GB were live after a full collection, when several heavy classes ran at once. So it gets 11. |
+| Three clusters at a time, on two or three cores each. Lint and classes under 12 s take no slot. | The cores were never idle in the first 30 minutes. |
+| The test JVMs of `cli` have the quick compiler alone | `ApplyOrderTest` took 60 to 66 s of CPU, where it took 70 to 72, in five runs on quiet cores. |
+| The mutants are hunted from 8 cores on | About 950 s of CPU more, by an earlier run. |
+
+The same runs tried other options for the nodes. No pre-touching, no huge pages, the usual compile thresholds, the usual alignment and the serial collector each changed nothing beyond the noise of 5%. Thresholds of four times the usual cost 8% more.
+A class-data archive for the nodes took a worker's start from 4.7 to 3.9 s of CPU, in one run. It needs a training run, two archives and another order of the class path, and would save about two minutes. It was not built.
+
+**What limits it.** A cluster's start costs 40 s of CPU, and the `cli` tests are mostly starts. `FirmOverDaysTest` alone takes 1,900 s.
+A run is bound by CPU, so no schedule gets it to 45 minutes. That needs fewer starts, by tests that share a cluster.
+
+`--large` runs the whole short audit on 32 cores, and fails if a run was not judged.
+
+The failures that came only now and then had causes in the product: [silence taken for position 0](bugs/silence-was-taken-for-position-zero.md), [commands that met a change of lanes](bugs/commands-met-a-change-of-lanes.md),
+[a halt's lost record](bugs/a-slow-disk-lost-a-halts-outcome.md) and [a lagging clock](bugs/a-lagging-clock-made-fix-data-late.md). One was [the audit's](bugs/a-restatement-passed-for-a-replace.md).
+`LocalCluster.signal` now waits until every thread has stopped, since `kill -STOP` returns before that.

@@ -28,7 +28,7 @@ LIGHT_S = 12
 # Its tests mostly wait for nodes, so the optimizing compiler would take half of their CPU time.
 QUICKLY_COMPILED = ROOT / "ops/cli"
 HEAP_GB = 3
-SIMULATOR_HEAP_GB = 10
+SIMULATOR_HEAP_GB = 11
 
 
 def build(*options: str) -> list[str]:

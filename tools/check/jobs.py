@@ -21,12 +21,13 @@ OUT = ROOT / "target" / "check"
 TIMES = Path(__file__).with_name("seconds.json")
 # A job that has not been timed yet starts early and gets cores of its own, in case it is long.
 UNKNOWN_S = 60
-LIMIT_S = 3600
+# On 8 cores, a patient job can wait for most of an hour.
+LIMIT_S = 4800
 SHOWN_LINES = 150
 CORES_PER_CLUSTER = 3
 CORES_PER_LIGHT_JOB = 4
-# What the patient jobs' heaps may add up to. The clusters beside them take about 10 GB.
-PATIENT_HEAPS_GB = 16
+# What the patient jobs' heaps may add up to. The clusters beside them take about 12 GB.
+PATIENT_HEAPS_GB = 17
 
 
 class Kind(Enum):

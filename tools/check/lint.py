@@ -11,7 +11,7 @@ from .jobs import ROOT
 
 NOT_SOURCES = shutil.ignore_patterns(".git", "target", "runs", "market-data", "__pycache__")
 # The optimizing compiler would cost more than it saves.
-THRIFTY = "-XX:TieredStopAtLevel=1 -XX:ParallelGCThreads=4 -XX:ReservedCodeCacheSize=1g"
+THRIFTY = "-XX:TieredStopAtLevel=1 -XX:ParallelGCThreads=4 -XX:ReservedCodeCacheSize=1g -Xmx4g"
 
 
 def main() -> int:

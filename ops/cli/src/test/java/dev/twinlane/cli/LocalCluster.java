@@ -187,7 +187,9 @@ final class LocalCluster implements AutoCloseable {
     if (new ProcessBuilder("sh", "-c", command).start().waitFor() != 0) {
       throw new IOException(node + " has ended, and said: " + Files.readString(output(node)));
     }
+    long startNs = System.nanoTime();
     while (signal.equals("STOP") && !hasStopped(nodes.get(node))) {
+      assertThat(System.nanoTime() - startNs).as("%s stops", node).isLessThan(PATIENCE.toNanos());
       Thread.sleep(5);
     }
   }

@@ -4,6 +4,7 @@ import static dev.twinlane.gateway.Rig.MS;
 import static dev.twinlane.gateway.Rig.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.twinlane.fakes.KnownBug;
 import dev.twinlane.fakes.World;
 import dev.twinlane.gateway.fix.FixValues;
 import dev.twinlane.io.Agent;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class GatewayClockTest {
   private final World world = new World(1);
@@ -93,6 +95,28 @@ class GatewayClockTest {
     }
     rig.awaitLogins();
     assertThat(rig.status(Site.NORTH).timeNs()).isLessThanOrEqualTo(rig.timeNs());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "CK4: two wall clocks that agree are believed for good, whatever the venue says",
+      withExceptions = KnownBug.class)
+  void andTwoThatAreEquallyFast() {
+    Rig rig = Rig.scripted("A");
+    for (Site site : Site.values()) {
+      rig.world.network().cut(site.label() + ".log", Rig.VENUE);
+      rig.node(site).crash();
+      rig.node(site).jumpWallClock(600_000);
+      rig.node(site).restart();
+    }
+    rig.world.runFor(5 * SECOND);
+    for (Site site : Site.values()) {
+      rig.node(site).jumpWallClock(-600_000);
+      rig.world.network().heal(site.label() + ".log", Rig.VENUE);
+    }
+    rig.awaitLogins();
+    long timeNs = rig.status(Site.NORTH).timeNs();
+    KnownBug.shows("to be less than or equal to", () -> assertThat(timeNs).isLessThanOrEqualTo(rig.timeNs()));
   }
 
   @Test

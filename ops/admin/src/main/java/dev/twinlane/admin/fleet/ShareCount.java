@@ -5,6 +5,7 @@ import dev.twinlane.node.lane.limits.Membership;
 import dev.twinlane.wire.Deployment;
 import dev.twinlane.wire.LimitEntry;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -28,9 +29,9 @@ final class ShareCount {
     }
   }
 
-  /** Likewise for steps that deploy strategies or give them more symbols. */
+  /** Likewise for steps that deploy strategies or give them other symbols. */
   static void checkSteps(Roster roster, List<Step> steps) throws IOException {
-    if (steps.stream().noneMatch(ShareCount::addsSymbols)) {
+    if (steps.stream().noneMatch(ShareCount::changesSymbols)) {
       return;
     }
     LimitEntry.Policy policy = GroupStanding.policyOf(roster.operator, roster.timeout);
@@ -42,9 +43,9 @@ final class ShareCount {
     }
   }
 
-  private static boolean addsSymbols(Step step) {
+  private static boolean changesSymbols(Step step) {
     return step.before() == null
-        || step.next().symbols().length > step.before().deployment().symbols().length;
+        || !Arrays.equals(step.next().symbols(), step.before().deployment().symbols());
   }
 
   /** Spares a small firm the look at every strategy. */

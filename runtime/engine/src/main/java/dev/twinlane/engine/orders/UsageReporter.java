@@ -22,6 +22,13 @@ import org.agrona.collections.LongLongConsumer;
 public final class UsageReporter {
   private static final long LEAST_GAP_NS = 20_000_000;
 
+  /**
+   * A report walks every measure, and can move the shares that ask for the next. So for each so many
+   * measures a strategy waits one more gap to ask for room, and it answers new shares only at a
+   * checkpoint.
+   */
+  private static final int MEASURES_A_GAP = 200;
+
   /** A strategy that tries again this much later still finds the room that it lacked. */
   private static final long WANTED_FOR_NS = 120_000_000_000L;
 
@@ -60,6 +67,7 @@ public final class UsageReporter {
   private boolean runsShort;
   private boolean reportDue;
   private long urgedNs;
+  private int moreGaps;
 
   public UsageReporter(Ledger ledger) {
     this.ledger = ledger;
@@ -90,7 +98,7 @@ public final class UsageReporter {
 
   /** Returns whether the last attempts have made a report due. */
   boolean urges(long nowNs) {
-    if (!runsShort || nowNs - urgedNs < LEAST_GAP_NS) {
+    if (!runsShort || nowNs - urgedNs < LEAST_GAP_NS * (1 + moreGaps)) {
       return false;
     }
     urgedNs = nowNs;
@@ -99,7 +107,7 @@ public final class UsageReporter {
   }
 
   public void onSharesChanged() {
-    reportDue = true;
+    reportDue |= moreGaps == 0;
   }
 
   public boolean isReportDue() {
@@ -117,7 +125,9 @@ public final class UsageReporter {
     Map<Integer, Long> used = new TreeMap<>();
     Map<Integer, Long> wishes = new TreeMap<>();
     PotentialExposure.MEASURES.forEach(measure -> note(used, measure));
-    for (int measure : ledger.shares.measures()) {
+    List<Integer> measures = ledger.shares.measures();
+    moreGaps = measures.size() / MEASURES_A_GAP;
+    for (int measure : measures) {
       long level = note(used, measure);
       halfway.put(measure, level + (ledger.shares.of(measure) - level) / 2);
       if (wanted.containsKey(measure)
