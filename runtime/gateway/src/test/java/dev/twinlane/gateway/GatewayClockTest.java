@@ -116,7 +116,8 @@ class GatewayClockTest {
     }
     rig.awaitLogins();
     long timeNs = rig.status(Site.NORTH).timeNs();
-    KnownBug.shows("to be less than or equal to", () -> assertThat(timeNs).isLessThanOrEqualTo(rig.timeNs()));
+    KnownBug.shows(
+        "to be less than or equal to", () -> assertThat(timeNs).isLessThanOrEqualTo(rig.timeNs()));
   }
 
   @Test

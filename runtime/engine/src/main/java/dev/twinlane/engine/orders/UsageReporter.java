@@ -23,9 +23,9 @@ public final class UsageReporter {
   private static final long LEAST_GAP_NS = 20_000_000;
 
   /**
-   * A report walks every measure, and can move the shares that ask for the next. So for each so many
-   * measures a strategy waits one more gap to ask for room, and it answers new shares only at a
-   * checkpoint.
+   * A report walks every measure, and can move the shares that ask for the next. So for each so
+   * many measures a strategy waits one more gap to ask for room, and it answers new shares only at
+   * a checkpoint.
    */
   private static final int MEASURES_A_GAP = 200;
 
