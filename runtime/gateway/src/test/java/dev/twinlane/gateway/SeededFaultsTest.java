@@ -27,6 +27,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -102,6 +103,7 @@ class SeededFaultsTest {
     copies.countsOwnIds = draws.nextInt(3) == 0;
     copies.aloneTellsBusts = !copies.countsOwnIds && draws.nextInt(3) > 0;
     trial.rig.market().bustRatio = 0.2;
+    trial.world.after(SECOND, trial::compareMembers);
     trial.play();
     trial.settle();
     trial.world.runFor(8 * SECOND);
@@ -111,7 +113,9 @@ class SeededFaultsTest {
           .noneMatch(alarm -> alarm.contains("did not make"))
           .noneMatch(alarm -> alarm.contains("the drop copy") && !copies.countsOwnIds);
     }
-    trial.compareMembers();
+    trial.rig.restart(Site.SOUTH, UnaryOperator.identity());
+    int before = trial.comparisons;
+    trial.rig.await(() -> trial.comparisons > before);
   }
 
   private static final class Trial {
@@ -121,6 +125,7 @@ class SeededFaultsTest {
     private final List<Order> saved = new ArrayList<>();
     private boolean trading = true;
     private long faultsEndNs;
+    private int comparisons;
 
     Trial(long seed, SessionRules rules) {
       String[] logins = seed % 2 == 0 ? new String[] {"A"} : new String[] {"A", "B"};
@@ -266,15 +271,15 @@ class SeededFaultsTest {
           && rig.status(Site.NORTH).logins().stream().allMatch(login -> login.unanswered() == 0);
     }
 
-    /** One member restarts from its summary, and must reach the state of the one that ran on. */
+    /** A member that has crashed starts from its summary, and must reach the other's state. */
     void compareMembers() {
-      rig.restart(Site.SOUTH, UnaryOperator.identity());
-      for (int step = 0; stateAt(Site.SOUTH).position() != stateAt(Site.NORTH).position(); step++) {
-        assertThat(step).as("steps until both members are at one position").isLessThan(10_000);
-        world.runFor(MS / 10);
+      if (Stream.of(Site.values()).allMatch(site -> rig.node(site).up())
+          && stateAt(Site.SOUTH).position() == stateAt(Site.NORTH).position()) {
+        assertThat(stateAt(Site.SOUTH).summary().get())
+            .isEqualTo(stateAt(Site.NORTH).summary().get());
+        comparisons++;
       }
-      assertThat(stateAt(Site.SOUTH).summary().get())
-          .isEqualTo(stateAt(Site.NORTH).summary().get());
+      world.after(97 * MS, this::compareMembers);
     }
 
     private GatewayState stateAt(Site site) {

@@ -92,10 +92,10 @@ public final class Copies {
         || book.peek(news.clientOrderId()) != null;
   }
 
-  /** The books no longer know the IDs that a strategy used before it was deployed anew. */
+  /** The books forget the IDs that the venue made, and those of a strategy's last deployment. */
   boolean mayBeAnOldOwnFill(Login login, Execution news) {
-    return Book.parse(news.clientOrderId()).isPresent()
-        && (isBooked(login, news) || mayBeForgotten(login, news));
+    return isBooked(login, news)
+        || (Book.parse(news.clientOrderId()).isPresent() && mayBeForgotten(login, news));
   }
 
   /** Returns whether these books, or any later ones, have no use for a copy. */
@@ -131,7 +131,8 @@ public final class Copies {
     LiveOrder order = orderOf(login, trade);
     FillFinder finder = new FillFinder(state, book, login, order, trade);
     if (trade.isUnreadTrade()) {
-      return trade.details().refersTo().isEmpty()
+      return isOurs(trade)
+          && trade.details().refersTo().isEmpty()
           && finder.recent(trade.details().executionId()) != null;
     } else if (trade.kind() == Execution.Kind.FILL) {
       return !isBeyond(order, trade) && (finder.isRecentRepeat() || lacksOnlyAnId(order, trade));
