@@ -98,6 +98,16 @@ class DropCopyTest {
   }
 
   @Test
+  void soIsOneThatComesWhileTheVenueKeepsAnotherOrdersReplacePending() {
+    String order = partlyFilled("F1");
+    String replace = rig.place(Order.Kind.REPLACE, rig.resting(), 50);
+    rig.send("A", "8", "11=" + replace + "|150=E|39=E|14=0|151=100|");
+    rig.send("C2", "8", "11=" + order + "|17=B1|19=F1|150=H|39=0|14=0|151=100|");
+    rig.world.runFor(4 * SECOND);
+    assertThat(filled(order)).isZero();
+  }
+
+  @Test
   void soIsOneOfAnOrderWhoseLoginIsLost() {
     String order = partlyFilled("F1");
     rig.node(Site.SOUTH).pause();
@@ -172,6 +182,20 @@ class DropCopyTest {
     rig.send("C2", "8", fill(order, "OTHER2", 20));
     rig.world.runFor(SECOND);
     assertThat(rig.lane.story).endsWith("FILL 10, leaves 90");
+  }
+
+  /** North holds C2 until it restarts too. After a bust, only its ID shows a fill to be a repeat. */
+  @Test
+  void theyStayCopiesWhenTheSettingsDropTheirLogin() {
+    String order = partlyFilled("OTHER1");
+    rig.send("A", "8", "11=" + order + "|17=B1|19=F1|150=H|39=0|14=0|151=100|");
+    rig.send("A", "8", fill(order, "F2", 10));
+    rig.send("C2", "8", fill(order, "OTHER2", 10));
+    rig.world.runFor(SECOND);
+    rig.restart(Site.SOUTH, venue -> venue.with(SessionRules.NONE));
+    rig.send("C2", "8", fill(order, "OTHER3", 10));
+    rig.world.runFor(8 * SECOND);
+    assertThat(filled(order)).isEqualTo(10);
   }
 
   @Test

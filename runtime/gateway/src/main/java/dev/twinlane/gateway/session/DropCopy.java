@@ -54,7 +54,7 @@ final class DropCopy {
     long readUpToNs = Long.MAX_VALUE;
     for (Login one : state.loginsAt(own.venue())) {
       anyLost |= one.standing.isLost() && one.hasOrders();
-      readUpToNs = Math.min(readUpToNs, one.hearing.readUpToNs());
+      readUpToNs = Math.min(readUpToNs, one.hearing.heardUpToNs());
     }
     boolean hurries = anyLost || !own.holding().isOpen();
     Copies books = state.copies();

@@ -386,6 +386,9 @@ public final class GatewayState {
     sortLogins();
     for (Login login : loginsAt(number)) {
       login.listed = venue.logins().contains(login.name());
+      if (judgesCopies()) {
+        keptCopies(number).onListed(login, login.listed);
+      }
       login.throttle.setRate(venue.rate());
       login.detour.allowed = venue.crossCancel();
       login.standing.isEvictable = venue.evicts();

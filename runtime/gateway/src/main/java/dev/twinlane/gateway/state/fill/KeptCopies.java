@@ -1,5 +1,6 @@
 package dev.twinlane.gateway.state.fill;
 
+import dev.twinlane.gateway.state.login.Login;
 import dev.twinlane.gateway.state.report.Execution;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -23,6 +24,9 @@ public final class KeptCopies {
 
   /** The drop copies whose last fill bore the ExecID that the books have for it. */
   public final Set<String> trusted = new TreeSet<>();
+
+  /** Includes those that the settings list no longer, which a site may hold until it restarts. */
+  private final Set<String> dropCopies = new TreeSet<>();
 
   /** Oldest first. */
   private final List<Copy> copies = new ArrayList<>();
@@ -59,17 +63,19 @@ public final class KeptCopies {
       List<Copy> copies,
       List<StandIn> standIns,
       List<String> trusted,
+      List<String> dropCopies,
       long reviewAtNs,
       long lackingSinceNs,
       Differences.Saved differences) {
     public static final Saved EMPTY =
-        new Saved(List.of(), List.of(), List.of(), 0, Long.MAX_VALUE, Differences.Saved.EMPTY);
+        new Saved(List.of(), List.of(), List.of(), List.of(), 0, Long.MAX_VALUE, Differences.Saved.EMPTY);
   }
 
   public KeptCopies(Saved saved) {
     copies.addAll(saved.copies);
     saved.standIns.forEach(this::add);
     trusted.addAll(saved.trusted);
+    dropCopies.addAll(saved.dropCopies);
     reviewAtNs = saved.reviewAtNs;
     lackingSinceNs = saved.lackingSinceNs;
     differences = new Differences(saved.differences);
@@ -80,9 +86,25 @@ public final class KeptCopies {
         List.copyOf(copies),
         standIns.values().stream().flatMap(List::stream).toList(),
         List.copyOf(trusted),
+        List.copyOf(dropCopies),
         reviewAtNs,
         lackingSinceNs,
         differences.saved());
+  }
+
+  /** Returns whether what a login tells are copies, whatever the settings say of it now. */
+  public boolean areToldBy(Login login) {
+    return login.standing.isDropCopy || dropCopies.contains(login.name());
+  }
+
+  /** Hears what the settings make of a login, before its {@link Login#standing} does. */
+  public void onListed(Login login, boolean forOrders) {
+    if (areToldBy(login) && forOrders) {
+      copies.removeIf(copy -> copy.login.equals(login.name()));
+      dropCopies.remove(login.name());
+    } else if (areToldBy(login)) {
+      dropCopies.add(login.name());
+    }
   }
 
   public boolean isFull() {
@@ -102,7 +124,8 @@ public final class KeptCopies {
 
   public boolean isDueForReview(long timeNs) {
     return timeNs >= reviewAtNs
-        && !(copies.isEmpty() && standIns.isEmpty() && differences.isEmpty());
+        && (lackingSinceNs != Long.MAX_VALUE
+            || !(copies.isEmpty() && standIns.isEmpty() && differences.isEmpty()));
   }
 
   /** Takes all copies out. The caller keeps again those that it cannot settle. */

@@ -45,8 +45,12 @@ public final class Hearing {
    * run ahead of its reports, as an unanswered request or a late report shows.
    */
   public long readUpToNs() {
-    long upToNs = readUpToNs - (readUpToNs - reportedNs < DELAY_REMEMBERED_NS ? reportDelayNs : 0);
-    return Math.min(upToNs, login.requests.oldestSentNs());
+    return Math.min(heardUpToNs(), login.requests.oldestSentNs());
+  }
+
+  /** Like {@link #readUpToNs}, but it goes past an unanswered request. */
+  public long heardUpToNs() {
+    return readUpToNs - (readUpToNs - reportedNs < DELAY_REMEMBERED_NS ? reportDelayNs : 0);
   }
 
   long reportDelayNs() {

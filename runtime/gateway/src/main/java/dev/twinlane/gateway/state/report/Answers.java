@@ -51,7 +51,7 @@ public class Answers {
   }
 
   public void apply(Login login, Execution news) {
-    if (login.standing.isDropCopy) {
+    if (state.keptCopies(login.venue()).areToldBy(login)) {
       onCopy(login, news);
       return;
     } else if (CrossCancels.hasMade(news.clientOrderId())

@@ -83,7 +83,7 @@ public final class CopyJudge {
   }
 
   private boolean isLacking(Copy copy, KeptCopies kept) {
-    return !state.login(copy.login()).standing.isDropCopy
+    return !kept.areToldBy(state.login(copy.login()))
         || (copy.news().takesAFillBack() && kept.trusted.contains(copy.login()));
   }
 
@@ -97,7 +97,7 @@ public final class CopyJudge {
     Execution news = copy.news();
     LiveOrder order = book.find(login, news);
     boolean isOverdue = isReadPast(login.venue(), order, copy.sinceNs() + LEAD_NS);
-    if (!login.standing.isDropCopy) {
+    if (!kept.areToldBy(login)) {
       return answers.trades.settlesDoubted(login, order, news, isOverdue);
     } else if (books.addsNothing(login, news)) {
       if (books.showsTheSameIds(login, news)) {
@@ -146,15 +146,19 @@ public final class CopyJudge {
     return order != null
         ? isReadPast(order.login, timeNs)
         : state.loginsAt(venue).stream()
-            .allMatch(login -> login.standing.isDropCopy || isReadPast(login, timeNs));
+            .allMatch(login -> state.keptCopies(venue).areToldBy(login) || isReadPast(login, timeNs));
   }
 
-  /** Returns whether the log has all that a login will ever tell of the time up to one. */
+  /**
+   * Returns whether the log has all that a login will ever tell of the time up to one. A request
+   * that is overdue shows no delay of its reports, since a venue may keep one pending for hours.
+   */
   private boolean isReadPast(Login login, long timeNs) {
     return login.isNeeded(state.feed())
         ? login.holding().isOpen()
             && !login.hearing.isStalled(state.timeNs())
-            && login.hearing.readUpToNs() > timeNs
+            && (login.hearing.readUpToNs() > timeNs
+ || login.hearing.heardUpToNs() > timeNs + Answers.OVERDUE_NS)
         : state.timeNs() > timeNs;
   }
 

@@ -166,7 +166,7 @@ final class Totals {
     long owed = Math.max(0, Math.min(more, order.owedQuantity));
     order.owedQuantity -= owed;
     recount(order, isLatest ? bust.filledQuantity() : before + more - owed);
-    boolean isAhead = isLatest && order.login.standing.isLost();
+    boolean isAhead = isLatest && (order.login.standing.isLost() || !order.requests.isEmpty());
     if (isAhead || !isLatest) {
       order.bustedInDoubt += Math.max(0, before - order.filledQuantity);
     }

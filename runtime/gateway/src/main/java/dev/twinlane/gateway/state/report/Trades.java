@@ -78,7 +78,7 @@ public final class Trades {
     LiveOrder order = book.find(login, news);
     if (news.kind() != Execution.Kind.FILL) {
       doubtThatItCountsAnew(login, order);
-    } else if (!login.standing.isDropCopy) {
+    } else if (!isOfAJudgedCopy(login)) {
       copiedFills.onTold(login, order, news);
     }
     if (order != null) {
@@ -484,7 +484,7 @@ public final class Trades {
   }
 
   private boolean isOfAJudgedCopy(Login login) {
-    return login.standing.isDropCopy && state.judgesCopies();
+    return state.judgesCopies() && state.keptCopies(login.venue()).areToldBy(login);
   }
 
   private void updateTotalsByACopy(LiveOrder order, BookedFill busted, Execution news) {
