@@ -35,6 +35,7 @@ At most 20,000 copies are kept for a venue. The alert names a trade beyond that 
 
 - A copy of a fill that has left memory, which holds the last 20,000, is not checked against the disks. A bust of such a fill is.
 - While its login is lost, a late fill of an order that has ended waits for that login, and so does a cancel behind a bust.
+- The stated age of the books counts only order logins, so it does not show a bust that a drop copy has yet to deliver.
 - Until `cluster finalize`, the holder still judges (`FormerCopyCheck`). It uses the new identity and the log's time, and names a bust without booking it. It still drops a copy that comes over 2 s before a loss.
 
 ## Tests
