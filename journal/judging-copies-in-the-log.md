@@ -46,7 +46,8 @@ ExecIDs drift away from the logins'. It ends by comparing a member that has rest
 - A copied bust with no TransactTime seemed later than the cancel behind it, and brought the order back. What it leaves resting must now fit too.
 - A copy's ExecID was that of an earlier fill of the same order, and the order went back to that fill's totals. Such a stand-in is now set aside under another ID.
 
-A model testing the change on real nodes found two more:
+A model testing the change found three more:
 
 - A drop copy that was removed from the settings passed for an order login, so its kept copies were booked as fills. The state now remembers each drop copy's name.
 - A replace that the venue kept pending stopped its login from counting as read, so a bust of another order waited. An overdue request no longer counts there.
+- A bust that bore its fill's time passed for overtaken, so a filled order that it let rest again was not cancelled. Such a bust now needs only to fit.

@@ -120,6 +120,18 @@ class DropCopyTest {
     assertThatItSettlesAt(order, 20, 80);
   }
 
+  @Test
+  void aFilledOrderThatACopiedBustLetsRestAgainIsCancelled() {
+    String order = rig.resting();
+    String time = "60=" + FixValues.timestampText(rig.timeNs()) + "|";
+    tell("11=" + order + "|17=F1|150=F|39=1|32=40|31=100|14=40|151=60|" + time);
+    tell("11=" + order + "|17=F2|150=F|39=2|32=60|31=100|14=100|151=0|");
+    rig.send("C2", "8", "11=" + order + "|17=B1|19=F1|150=H|39=1|14=60|151=40|" + time);
+    rig.world.runFor(2 * SECOND);
+    assertThat(filled(order)).isEqualTo(60);
+    assertThat(rig.session("A").heard("F")).extracting(one -> one.get(41)).containsExactly(order);
+  }
+
   /** The second fill has the first one's totals, so it looks like a repeat under a new ID. */
   @Test
   void aFillThatOvertakesACopiedBustWaitsForIt() {

@@ -153,7 +153,7 @@ public final class Trades {
       order.owedQuantity = 0;
       totals.recount(order, fill.filledQuantity());
     }
-    if (order.rests()) {
+    if (order.rests() || (fill.takesAFillBack() && totals.mayGetCopiedBusts(order))) {
       takeLeaves(order, fill);
     }
     settled.accept(order);
@@ -490,7 +490,10 @@ public final class Trades {
   private void updateTotalsByACopy(LiveOrder order, BookedFill busted, Execution news) {
     boolean isUnprovenEnd =
         order.rests() && news.resting() == 0 && !new Proofs(news, order, null, true).proveTheEnd();
-    if (totals.onCopiedBust(order, busted, news) && !isUnprovenEnd) {
+    // No question is asked of an order that has ended, and a needless cancel does no harm.
+    boolean mayRestAgain =
+        !order.rests() && news.resting() > 0 && Totals.follows(order, busted, news);
+    if ((totals.onCopiedBust(order, busted, news) && !isUnprovenEnd) || mayRestAgain) {
       takeLeaves(order, news);
     } else {
       endings.ask(order);
