@@ -196,7 +196,9 @@ class DropCopyTest {
     assertThat(rig.lane.story).endsWith("FILL 10, leaves 90");
   }
 
-  /** North holds C2 until it restarts too. After a bust, only its ID shows a fill to be a repeat. */
+  /**
+   * North holds C2 until it restarts too. After a bust, only its ID shows a fill to be a repeat.
+   */
   @Test
   void theyStayCopiesWhenTheSettingsDropTheirLogin() {
     String order = partlyFilled("OTHER1");

@@ -68,7 +68,8 @@ public final class KeptCopies {
       long lackingSinceNs,
       Differences.Saved differences) {
     public static final Saved EMPTY =
-        new Saved(List.of(), List.of(), List.of(), List.of(), 0, Long.MAX_VALUE, Differences.Saved.EMPTY);
+        new Saved(
+            List.of(), List.of(), List.of(), List.of(), 0, Long.MAX_VALUE, Differences.Saved.EMPTY);
   }
 
   public KeptCopies(Saved saved) {

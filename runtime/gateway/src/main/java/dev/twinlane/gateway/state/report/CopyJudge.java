@@ -146,7 +146,8 @@ public final class CopyJudge {
     return order != null
         ? isReadPast(order.login, timeNs)
         : state.loginsAt(venue).stream()
-            .allMatch(login -> state.keptCopies(venue).areToldBy(login) || isReadPast(login, timeNs));
+            .allMatch(
+                login -> state.keptCopies(venue).areToldBy(login) || isReadPast(login, timeNs));
   }
 
   /**
@@ -158,7 +159,7 @@ public final class CopyJudge {
         ? login.holding().isOpen()
             && !login.hearing.isStalled(state.timeNs())
             && (login.hearing.readUpToNs() > timeNs
- || login.hearing.heardUpToNs() > timeNs + Answers.OVERDUE_NS)
+                || login.hearing.heardUpToNs() > timeNs + Answers.OVERDUE_NS)
         : state.timeNs() > timeNs;
   }
 
