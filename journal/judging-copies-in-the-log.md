@@ -41,10 +41,11 @@ At most 20,000 copies are kept for a venue. The alert names a trade beyond that 
 ## Tests
 
 `DropCopyTest` has the stories. `SeededFaultsTest.theyHoldWithCopiesThatLagRepeatAndDiffer` draws eviction, cross cancels, forgotten session messages, busts that only copies tell, and copies whose
-ExecIDs drift away from the logins'. It ends by comparing a member that has restarted with one that ran on. Its first runs found two faults in this design:
+ExecIDs drift away from the logins'. It ends by comparing a member that has restarted with one that ran on. Its first runs found three faults in this design:
 
 - A copied bust with no TransactTime seemed later than the cancel behind it, and brought the order back. What it leaves resting must now fit too.
 - A copy's ExecID was that of an earlier fill of the same order, and the order went back to that fill's totals. Such a stand-in is now set aside under another ID.
+- Drifting ExecIDs matched by chance, and a copied bust then took back another fill of its order (seed 1009). While the alert names an own fill, a copied bust is now named and not booked.
 
 A model testing the change found three more:
 

@@ -86,6 +86,12 @@ public final class Differences {
     return latest.isEmpty();
   }
 
+  /** Returns whether the copies have lately shown an own order's fill under an unknown ExecID. */
+  public boolean putExecIdsInDoubt() {
+    return latest.stream()
+        .anyMatch(one -> one.kind == Kind.LACKING && one.trade.kind() == Execution.Kind.FILL);
+  }
+
   /** A trade that two drop copies show counts once. */
   public void add(String login, Execution trade, Kind kind, long timeNs) {
     Difference difference = new Difference(login, trade, kind, timeNs);

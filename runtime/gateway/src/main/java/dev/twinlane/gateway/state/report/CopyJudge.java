@@ -107,7 +107,9 @@ public final class CopyJudge {
     }
     boolean isBelieved = !news.isTrade() || kept.trusted.contains(login.name());
     if (isBelieved && news.takesAFillBack()) {
-      if (isOverdue || (!mayFollowAKeptFill && isDue(login, order, copy))) {
+      // A bust has only an ExecID to name its fill by, so a match by chance is not enough.
+      boolean isDue = isOverdue || (!mayFollowAKeptFill && isDue(login, order, copy));
+      if (isDue && !kept.differences.putExecIdsInDoubt()) {
         answers.trades.readCopiedBust(login, news);
         return true;
       }
