@@ -108,7 +108,7 @@ class OwnFeedTest {
     feed.busy = false;
     feed.heard = false;
     // A handler that waited twice as long after each silence would now be in its longest wait.
-    cluster.runMs(19_500);
+    cluster.runMs(22_500);
     feed.busy = true;
     feed.heard = true;
     cluster.runMs(200);

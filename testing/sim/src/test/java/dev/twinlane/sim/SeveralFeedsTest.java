@@ -139,7 +139,12 @@ class SeveralFeedsTest {
       FakeNode node = cluster.world.node(Names.logNode(site));
       node.crash();
       node.restart();
-      cluster.runMs(4000);
+      cluster.runMs(2000);
+      // One of a firm's feeds changes sites, so that each site serves one number.
+      cluster.feeds.get(0).muted = site.other();
+      cluster.runMs(1000);
+      cluster.feeds.get(0).muted = null;
+      cluster.runMs(2000);
       cluster.judge();
       for (TrueFeed feed : cluster.feeds) {
         assertThat(cluster.of(feed).lastTrade(feed)).isGreaterThan(feed.events.size() - 30);
