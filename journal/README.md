@@ -90,6 +90,7 @@ so it may name classes and figures that have since changed. [The manual](../READ
 - [Holding back a burst](holding-back-a-burst.md)
 - [Summaries of a large book](summaries-of-a-large-book.md)
 - [What proves an order's end](what-proves-an-orders-end.md)
+- [Judging drop copies in the log](judging-copies-in-the-log.md)
 - [A FIX venue for high rates](a-fix-venue-for-high-rates.md)
 - [Whole books after an overload, a loss or a restart](feed-recovery.md)
 - [A firm's own feed, and FIX market data](feeds-without-shared-numbers.md)

@@ -657,3 +657,73 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [The audit cut off a reader of the stream that was catching up](the-audit-cut-off-a-reader-that-was-catching-up.md)
 - [Five flaws that showed once a feed handler waited for snapshots](what-snapshots-found-in-the-feed.md)
 - [The checker missed a fill that bore the same time as a replace](a-fill-at-the-same-time-as-a-replace.md)
+- [A fill that only another login told stopped its order's login](a-fill-that-only-another-login-tells.md)
+- [A lagging clock made FIX market data look late for 10 s](a-lagging-clock-made-fix-data-late.md)
+- [720,000 shares of position limits stalled the log nodes (partly open)](a-million-shares.md)
+- [A poller missed busts after the close (TC1)](a-poller-missed-busts-at-night.md)
+- [A repeated cancellation lost its reason](a-repeated-cancellation-lost-its-reason.md)
+- [The audit took a restatement for a replace, and saw a self-trade](a-restatement-passed-for-a-replace.md)
+- [`resume '*'` filled both workers' heaps (CR1)](a-resume-filled-the-heap.md)
+- [`reconcile` agreed with a statement of the opposite side (DK8)](a-sign-in-its-own-column.md)
+- [A slow disk lost a halt's outcome](a-slow-disk-lost-a-halts-outcome.md)
+- [A stale copy of a fill brought its order back](a-stale-copy-brought-an-order-back.md)
+- [An export lacked adjustments that were confirmed (OP3)](adjustments-were-logged-slowly.md)
+- [An adjustment fell between an export and the stream (DK6)](an-adjustment-between-export-and-stream.md)
+- [A fill in the opening auction counted to yesterday (DK4, DK5, DK9)](an-auction-fill-counted-to-yesterday.md)
+- [An order just after the close was not shown as after hours](an-order-just-after-the-close-was-not-shown.md)
+- [An uneven split over two accounts left the books a share off (KN11)](an-uneven-split-over-two-accounts.md)
+- [CK1, CK2: a pause let a wrong wall clock into the log's time](ck1-ck2-a-pause-let-a-wrong-clock-in.md)
+- [One site's wrong date moved log time](ck3-a-wrong-date-moved-log-time.md)
+- [Commands failed when they met a change of lanes](commands-met-a-change-of-lanes.md)
+- [DK3: a split was cut off between two venues](dk3-a-split-was-cut-off-between-venues.md)
+- [Explain failed for an order with many FIX reports](explain-of-a-long-lived-fix-order.md)
+- [Exports kept a multiplier after it was corrected (OP2)](exports-kept-a-corrected-multiplier.md)
+- [`flatten` opened positions and said flat (DK1, DK2)](flatten-traded-in-the-wrong-account.md)
+- [FX1: a bust that only the drop copy told was dropped in silence](fx1-a-bust-on-the-drop-copy-was-dropped.md)
+- [FX9, FX10 and RK5: any failed Logon was the venue's verdict on the heartbeat](fx10-a-failed-logon-cost-the-short-heartbeat.md)
+- [FX12: a stranger's fill stopped the drop copies](fx12-a-strangers-fill-stopped-the-drop-copy.md)
+- [FX13: each new connection of a drop copy asked for the whole day again](fx13-a-drop-copy-asked-for-the-whole-day.md)
+- [FX14: `logon_tags` put a header field into the body](fx14-a-header-field-in-the-logons-body.md)
+- [FX15: `settle` refused an order whose cancel the venue ignored](fx15-settle-refused-a-dropped-order.md)
+- [FX16: maintenance logged out of a login that nobody could take](fx16-maintenance-logged-out-within-the-gap.md)
+- [FX18: the second copy of a refusal cancelled its order](fx18-a-repeated-refusal-cancelled-an-order.md)
+- [FX19, RK4, LM3, T20: a drop copy called the cluster's own fills foreign](fx19-own-fills-were-called-foreign.md)
+- [FX2: the confirmation of a replace ended a live order](fx2-a-replace-ended-a-live-order.md)
+- [FX3, FX4: a copy was matched by its ExecID alone](fx3-a-copied-fill-counted-twice.md)
+- [FX5: the copies from the first second of a cut were thrown away](fx5-the-first-copies-were-thrown-away.md)
+- [FX6: a cancel that was on its way took no other login](fx6-a-cancel-in-doubt-took-no-other-login.md)
+- [FX7: a cancel through another login named a replace that never arrived](fx7-a-cross-cancel-named-an-unsent-id.md)
+- [FX8: a retired login kept the status at `NOT READY`](fx8-a-retired-login-kept-the-cluster-unready.md)
+- [The jar check admitted members that split the twins (CR2, CR3)](jdk-members-that-split-the-twins.md)
+- [KN13: one refused symbol stopped all of a venue's market data](kn13-one-refused-symbol-stopped-all-data.md)
+- [KN4: two doubtful signs ended a live order](kn4-signs-added-up-to-an-end.md)
+- [Late heartbeats made trades come twice](late-heartbeats-repeated-trades.md)
+- [Trades came twice after a feed was added](md1-a-feed-was-known-by-its-place.md)
+- [Datagrams were thrown away after a long silence](md10-a-udp-feed-was-deaf.md)
+- [A publisher's new count passed for repeats](md11-a-new-count-passed-the-old.md)
+- [With one connection, a hung server kept its site's turn](md12-a-hung-server-kept-its-turn.md)
+- [Borrowed prices stood after a rename](md13-borrowed-prices-froze.md)
+- [One dead feed made both sites unfit to lead](md14-a-dead-feed-unfitted-both-sites.md)
+- [MD2, MD3: one bad message in a firm's decoder stopped both log nodes](md2-md3-a-decoder-stopped-both-sites.md)
+- [An open restated quotes from before a split](md4-quotes-from-before-a-split.md)
+- [Quotes froze at the serving site](md5-quotes-froze-at-the-serving-site.md)
+- [A late heartbeat proved a close or an open](md6-a-heartbeat-proved-a-close.md)
+- [Trades were dropped untold after a gap](md7-trades-dropped-after-a-gap.md)
+- [MD8: maintenance called the only node that heard a feed safe to stop](md8-maintenance-ignored-named-feeds.md)
+- [A feed that was given up showed nowhere](md9-a-lost-feed-was-not-in-the-status.md)
+- [OP1: a restored strategy traded with an old multiplier](op1-a-restore-kept-an-old-multiplier.md)
+- [RK1: a late fill after a cancel through another login was lost](rk1-a-fill-under-a-cross-cancels-id.md)
+- [RK2, DK7: an adjustment was refused, and counted](rk2-a-refused-adjustment-counted.md)
+- [RK6: the confirmation of a cancel through another login was dropped](rk6-a-cross-cancels-confirmation-was-dropped.md)
+- [A command was refused for a false reason when a lane was silent](silence-was-taken-for-position-zero.md)
+- [A gateway's clock stayed slow after a suspension](slow-after-a-suspension.md)
+- [More statements were misread (OP4, OP5)](statements-that-were-misread.md)
+- [T12: a denied dashboard order stayed "may have been done"](t12-a-lost-denial-stayed-unsure.md)
+- [A false `FeedTimeWrong` never cleared](t22-a-wrong-time-outlived-its-source.md)
+- [TC2: the hedge of one session traded in the next](tc2-a-hedge-outlived-a-missed-close.md)
+- [TC3: a dialect failed on a bust, and the login went on](tc3-a-dialect-failed-and-the-login-went-on.md)
+- [TC4: a dialect's TransactTime was ignored](tc4-a-dialects-transact-time-was-ignored.md)
+- [TC5: the gateway let orders rest at the venue's reset](tc5-orders-rested-at-the-reset.md)
+- [TC6: a bust is lost if the last call before a reset fails (open)](tc6-a-missed-last-call.md)
+- [WB20: a dashboard order traded twice by way of the other desk](wb20-an-order-traded-twice-by-the-other-desk.md)
+- [WB21: an old dialog overwrote a newer decision on a group](wb21-an-old-dialog-undid-a-newer-limit.md)
