@@ -16,7 +16,7 @@ import java.util.Map;
  * node divides those of all lanes, and no lane's leader can count them.
  */
 final class ShareCount {
-  static final int MOST = 1_000_000;
+  static final int MOST = 400_000;
 
   private ShareCount() {}
 

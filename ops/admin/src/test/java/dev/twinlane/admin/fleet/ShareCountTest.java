@@ -33,7 +33,7 @@ class ShareCountTest {
     ShareCount.require(ShareCount.MOST + 2, ShareCount.MOST + 1);
     assertThatThrownBy(() -> ShareCount.require(ShareCount.MOST, ShareCount.MOST + 1))
         .isInstanceOf(BadInputException.class)
-        .hasMessageContaining("1000001");
+        .hasMessageContaining("400001");
   }
 
   private static RiskGroup group(String members, int from, int to) {
