@@ -716,3 +716,38 @@ A model that wrote none of these changes read every hunk that removes a line of 
 
 `Amendments.statesBefore` counts a fill that the venue recorded ahead of a replace at the same time, after [a failed run](bugs/a-fill-at-the-same-time-as-a-replace.md). Another model read it, and found the old check wrong and the new one as strict.
 Both versions can raise a false alarm for two replaces of one order at one time, with a fill between them.
+
+## With the fixes of 0.7.0
+
+Each change was read by a model that had not written it. None of them ran the tests.
+
+| Change | Verdict |
+|---|---|
+| `LaneChangeTest.aDeskFinishesAMove`: `set`, `adjust` and `apply` get `--timeout 10` and run side by side | As strict. Each must still be refused with the same words. |
+| The same: the wait for `show mover` to name north.desk became a signal and a `set` that must succeed, and a log node's line | Stricter. It still shows that the desk finished the move, and adds that waiting commands go through. |
+| `HaltAtAGatewayTest`'s constants moved; `OrderStreamTest`'s fake node follows `LiveLane.Source` | No assertion changed. |
+| `ReplayTest.smallLimitsTakeLittleMemory` allows 26,100 bytes, not 24,750 | A limit was raised, by what the new state takes. It guards size and no promise. Accepted, as a cost of version 6. |
+| `ManualTest` lost the case "20, true", and has a new test in its place | As strict: it demands that nothing is sent, and then the same two orders. The behaviour costs something: after a job has stated 0 for accounts that offset each other, a flatten needs `--account`. |
+| `AccountsOverDaysTest` lets a flatten ask for the accounts once 0 was stated | Safety is as strict: no overshoot, and flat in the end. Progress is a little looser, since `statedZero` stays set for the rest of the seed, also if the accounts did not offset each other then. |
+| `CancelDutyTest.anOrderEndsIfItsCancelIsRefusedAsRejectedWithNoReason` ends at the second refusal, and its answer is 103=5 | Accepted. It is stricter on the side of the promise: it now also asserts that the first round ends nothing. The dropped answer, 150=8 with 103=99, has no case of its own for "stays open". |
+| `ProvenEndsTest.norDoesItProveAnEndIfItComesUnderTheOrdersId` and `CheckedReportsTest.anOrderThatIsRejectedWhileItIsAskedAfterEnds` refuse with 102=1, not 102=0 | Accepted. They demanded an end from two doubtful signs, which is the bug. Their old inputs are kept in `aRejectionMeantTheOrderIfAllElseGetsAnAnswerOfItsOwn` and `doubtfulSignsDoNotAddUpToAProof`. The cost, that such an order may need `settle`, is in the changelog. |
+| `OrderRecordsTest` fills list fields; `RandomReportsTest` reloads at version 6 too | Accepted. Both only check more. |
+| `FailingDialectTest.inAReport` passes a function in place of a time | As strict: same call, same assertion. |
+| `DropCopyTest`'s rig and one wait of 400 ms were restructured | Only the removed lines were read; no assertion is among them. |
+| X275 and X276 reworded | Stronger than before, and they match `CopyJudge`. |
+| `tools/audit/firm.py`: a book change names its request (`request_id`), in place of matching by time and size | As strict or stricter: an unknown id now raises. It trusts the test venues' own column. Requests of the gateway's own no longer count as a member's raise, which they did not before either. |
+| `tools/audit/__main__.py`: `_quick()`, `--judge-all`, "Not judged" lines | Same scenarios as before; only says more. As strict. |
+| `tools/check`: patient modules share one JVM; heaps capped; mutants run from 8 cores | No test is dropped, and mutants are stricter. Risk: the whole simulator is now one job at nice 19 under `LIMIT_S` = 3600, and its 10 GB waits for room without fairness behind 3 GB jobs. |
+| `tools/check`: `ops/cli` cluster tests run with `TieredStopAtLevel=1`; classes under 12 s get no cores of their own | No assertion changes. A test's own JVM no longer runs C2 code. |
+| `LocalCluster.signal` waits until every thread has stopped | Sound: the fault is the same and now certain. The loop has no deadline, so a zombie thread or a /proc with other words would hang the job. |
+| `KeptFixCluster`: drop copy and cross cancels from 0.6.0 on | Additive; older zips keep their settings. |
+| A second reading of `ProvenEndsTest` and `CheckedReportsTest` | **Weaker.** The change from 102=0 to 102=1 hid BG6, an order that never ended. `aRejectionMeantTheOrderIfAllElseGetsAnAnswerOfItsOwn` restores that case. |
+| `DropCopyTest.partlyFilled` waits 1 s, not 0.4 s | The assertions are the same, but nothing bounds how soon a drop copy is trusted. |
+| The feed's `Hearer` and `PlainMarket` | The 100 ms of slack is gone, which is stricter. A replaced order is dated by the last message that named its symbol, which excuses more, for a sound reason. |
+| `FixMarketDataTest`, `SessionsTest` | As strict. The refusal of the last symbol has a test of its own. |
+| `TickRecorderTest` (0dc9ad7f2) | **Weaker,** and it hid BF8. `4b0f1be53` mends that bug. |
+| `ArrearsTest` (0dc9ad7f2) | It follows a looser rule: one long wait is usual for ten minutes. So with sparse quotes a change of site can take 3 s, where the manual said 0.3 s. |
+
+The changes after `8f356aef2` are judged in [a later reading](checks/reading-the-fixes-of-the-books.md). Two of `TickRecorderTest`'s cases became weaker, and a new test of `logon_gap` was dropped because it failed.
+
+The guard against a job that hangs rose from 60 to 80 minutes, since the simulator's one job took 42 at the lowest priority.

@@ -727,3 +727,6 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [TC6: a bust is lost if the last call before a reset fails (open)](tc6-a-missed-last-call.md)
 - [WB20: a dashboard order traded twice by way of the other desk](wb20-an-order-traded-twice-by-the-other-desk.md)
 - [WB21: an old dialog overwrote a newer decision on a group](wb21-an-old-dialog-undid-a-newer-limit.md)
+- [CK4: two fast clocks outvote the venue (open)](ck4-two-fast-clocks-outvote-the-venue.md)
+- [T25: a login is handed back to a site that is still cut off from the venue (open)](t25-a-login-goes-back-to-a-cut-off-site.md)
+- [TC7: the stream gives a strategy's rows out of order after a change of lanes (open)](tc7-the-stream-mixes-a-strategys-lanes.md)

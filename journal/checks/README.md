@@ -22,3 +22,9 @@ Each file reports one round of testing, by models that had written none of the c
 - [Testing the fixes a fourth time](testing-the-fixes-a-fourth-time.md)
 - [A real firm's size, and the fixes of 0.6.0](size-and-the-fixes-of-0.6.0.md)
 - [The faster gateway, the silent site and the new feeds](the-faster-gateway-and-feeds.md)
+- [The core under load: finds at `cef51b42`](the-core-and-wrong-clocks.md)
+- [Clients and connectors: finds at `cef51b42`](calendars-dialects-and-pollers.md)
+- [The operator's tools at `cef51b42`](restores-exports-and-statements.md)
+- [Market data: a test of the new fixes](testing-the-fixes-of-the-feeds.md)
+- [Finds in the new fixes of the FIX gateway](testing-the-fixes-of-the-gateway.md)
+- [Leads in the books and the operator's commands](reading-the-fixes-of-the-books.md)
