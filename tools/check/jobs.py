@@ -26,7 +26,7 @@ LIMIT_S = 4800
 SHOWN_LINES = 150
 CORES_PER_CLUSTER = 3
 CORES_PER_LIGHT_JOB = 4
-# What the patient jobs' heaps may add up to. The clusters beside them take about 12 GB.
+# What the patient jobs' heaps may add up to. The clusters beside them take about 9 GB.
 PATIENT_HEAPS_GB = 17
 
 
@@ -134,7 +134,7 @@ def run_all(jobs: Iterable[Job]) -> list[Result]:
         )
         results: list[Result] = []
         for width in sorted({job.cores for job in others}):
-            pinned = closing(shares.pool(width, max(1, round(cores / width))))
+            pinned = closing(shares.pool(width))
             results += pinned.map(_run_and_report, [job for job in others if job.cores == width])
         return [*results, *light, *patient]
 

@@ -70,11 +70,13 @@ class InstrumentsTest extends DashboardRig {
     cluster.run(add).succeeded();
     cluster.run(add).succeeded();
     button("Symbols").click();
+    double top = button("List a symbol").boundingBox().y;
     button("List a symbol").click();
     fill("symbol", "SPREAD", "multiplier", "500");
     page.getByLabel("Prices can be negative").check();
     confirm("List", "SPREAD is listed");
     awaitText("#symbols", "0.015625");
+    assertThat(button("List a symbol").boundingBox().y).as("as the table grew").isEqualTo(top);
     assertThat(cluster.run("symbols ZN,SPREAD").succeeded())
         .containsPattern("ZN +- +0.015625 +1 +1000 +6 +false")
         .containsPattern("SPREAD +- +0.01 +1 +500 +4 +true");

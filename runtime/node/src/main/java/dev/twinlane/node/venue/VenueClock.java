@@ -38,8 +38,8 @@ public final class VenueClock {
 
   public VenueClock(Environment environment) {
     this.environment = environment;
-    wallMs = environment.wallClockMs();
     wallReadNs = environment.nowNs();
+    wallMs = environment.wallClockMs();
   }
 
   /**
@@ -121,10 +121,10 @@ public final class VenueClock {
   }
 
   private void check() {
-    long newWallMs = environment.wallClockMs();
+    // The thread may lose its core between any two readings, so two enclose that of the wall clock.
     long nowNs = environment.nowNs();
-    long sinceReadNs = nowNs - wallReadNs;
-    boolean stood = newWallMs - wallMs > (sinceReadNs + toleranceNs(sinceReadNs)) / 1_000_000;
+    long newWallMs = environment.wallClockMs();
+    boolean stood = isBeyond(newWallMs, nowNs) && isBeyond(newWallMs, environment.nowNs());
     wallMs = newWallMs;
     wallReadNs = nowNs;
     if (measured && reportUnchecked) {
@@ -135,6 +135,12 @@ public final class VenueClock {
       doubtedNs = nowNs;
       measured = false;
     }
+  }
+
+  /** Returns whether the wall clock has moved further than this one, since it was last read. */
+  private boolean isBeyond(long newWallMs, long nowNs) {
+    long sinceReadNs = nowNs - wallReadNs;
+    return newWallMs - wallMs > (sinceReadNs + toleranceNs(sinceReadNs)) / 1_000_000;
   }
 
   private static long toleranceNs(long elapsedNs) {
