@@ -209,4 +209,5 @@ so it may name classes and figures that have since changed. [The manual](../READ
 
 ## Bugs
 
+[The state of the bugs of 0.6.0](bug-round-of-0-7.md) says what is fixed, and what to take first.
 [The folder `bugs`](bugs/README.md) tells of each bug that was found: how it showed, its cause, its fix and its test.

@@ -60,11 +60,13 @@ Below 16 cores it also ran no mutant and left out nine of the audit's scenarios,
 | Every test JVM has a cap, and a patient job waits until its heap fits in 17 GB | The machine used at most 28.5 GB in a run in which lint, then uncapped, held 6. Lint now gets 4. |
 | A simulated module's classes share one JVM | The gateway's take 487 s of CPU. |
 | All the simulator's classes share one | Up to 6.7 GB were live after a full collection, when several heavy classes ran at once. So it gets 11. |
-| Three clusters at a time, on two or three cores each. Lint and classes under 12 s take no slot. | The cores were never idle in the first 30 minutes. |
+| Lint and classes under 12 s take no cluster's slot | The cores were never idle in the first 30 minutes. |
 | The test JVMs of `cli` have the quick compiler alone | `ApplyOrderTest` took 60 to 66 s of CPU, where it took 70 to 72, in five runs on quiet cores. |
 | The mutants are hunted from 8 cores on | About 950 s of CPU more, by an earlier run. |
 
-The same runs tried other options for the nodes. No pre-touching, no huge pages, the usual compile thresholds, the usual alignment and the serial collector each changed nothing beyond the noise of 5%. Thresholds of four times the usual cost 8% more.
+Two runs had three clusters at a time, on two or three cores each. That gains little where CPU is the limit, and in the second [two races showed](bugs/two-races-on-crowded-cores.md). So two clusters run at a time again, on four cores each. No whole run has had that schedule with the other changes.
+
+The runs of `ApplyOrderTest` also tried other options for the nodes. No pre-touching, no huge pages, the usual compile thresholds, the usual alignment and the serial collector each changed nothing beyond the noise of 5%. Thresholds of four times the usual cost 8% more.
 A class-data archive for the nodes took a worker's start from 4.7 to 3.9 s of CPU, in one run. It needs a training run, two archives and another order of the class path, and would save about two minutes. It was not built.
 
 **What limits it.** A cluster's start costs 40 s of CPU, and the `cli` tests are mostly starts. `FirmOverDaysTest` alone takes 1,900 s.

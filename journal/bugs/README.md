@@ -730,3 +730,4 @@ Each tells how the bug showed, who found it, its cause, the fix, its test and it
 - [CK4: two fast clocks outvote the venue (open)](ck4-two-fast-clocks-outvote-the-venue.md)
 - [T25: a login is handed back to a site that is still cut off from the venue (open)](t25-a-login-goes-back-to-a-cut-off-site.md)
 - [TC7: the stream gives a strategy's rows out of order after a change of lanes (open)](tc7-the-stream-mixes-a-strategys-lanes.md)
+- [A lease that lapsed for a moment, and a click that was lost](two-races-on-crowded-cores.md)

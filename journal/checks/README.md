@@ -28,3 +28,4 @@ Each file reports one round of testing, by models that had written none of the c
 - [Market data: a test of the new fixes](testing-the-fixes-of-the-feeds.md)
 - [Finds in the new fixes of the FIX gateway](testing-the-fixes-of-the-gateway.md)
 - [Leads in the books and the operator's commands](reading-the-fixes-of-the-books.md)
+- [The new fixes under load](the-fixes-under-load.md)
