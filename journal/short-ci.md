@@ -69,6 +69,8 @@ Two runs had three clusters at a time, on two or three cores each. That gains li
 The runs of `ApplyOrderTest` also tried other options for the nodes. No pre-touching, no huge pages, the usual compile thresholds, the usual alignment and the serial collector each changed nothing beyond the noise of 5%. Thresholds of four times the usual cost 8% more.
 A class-data archive for the nodes took a worker's start from 4.7 to 3.9 s of CPU, in one run. It needs a training run, two archives and another order of the class path, and would save about two minutes. It was not built.
 
+At `36052c326` the tests before the audit took 51 minutes and 23,700 s of CPU, in at most 26.3 GB. So a whole run takes about 65 minutes. The simulator's one job took 3,660 s of CPU and 50 minutes, against a guard of 80.
+
 **What limits it.** A cluster's start costs 40 s of CPU, and the `cli` tests are mostly starts. `FirmOverDaysTest` alone takes 1,900 s.
 A run is bound by CPU, so no schedule gets it to 45 minutes. That needs fewer starts, by tests that share a cluster.
 
